@@ -1,0 +1,32 @@
+package io.bwbroker.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code bwbroker} command. */
+@Command(
+        name = "bwbroker",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        description = "Reserves bandwidth end to end across independently run networks.",
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .setExecutionExceptionHandler(Main::reportFailure)
+                .execute(arguments));
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, CommandLine.ParseResult unused)
+            throws Exception {
+        if (failure instanceof CommandException) {
+            command.getErr().println("error: " + failure.getMessage());
+            return CommandException.EXIT_CODE;
+        }
+        throw failure;
+    }
+}

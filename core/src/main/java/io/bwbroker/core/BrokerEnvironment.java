@@ -1,0 +1,33 @@
+package io.bwbroker.core;
+
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Signal;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** The clocks, randomness and network of a broker. No method may call back into the broker. */
+public interface BrokerEnvironment {
+    /** Returns milliseconds since an arbitrary, non-negative origin. The value never decreases. */
+    long getMonotonicMs();
+
+    /** Returns the latest Unix time that a majority of the domain's clocks has reached, if a majority is known. */
+    OptionalLong getMajorityTimeMs();
+
+    /** Returns this node's own Unix time. */
+    long getLocalTimeMs();
+
+    /** Returns the source of routing and backoff choices. */
+    RandomGenerator getRandom();
+
+    /** Returns 64 unpredictable bits for a key. */
+    long createSecret();
+
+    /** Sends to the leader of a neighbour. The signal may be lost, repeated or reordered. */
+    void sendSignal(String domainId, Signal signal);
+
+    /** Reports a committed configuration, on every node: after a restore and after each change. */
+    void onConfigCommitted(DomainConfig config);
+
+    /** Reports something that an operator may want in the log, such as a refusal or a stalled hold. */
+    void logEvent(String event, String reservationId, String detail);
+}

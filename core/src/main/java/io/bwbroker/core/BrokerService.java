@@ -1,0 +1,44 @@
+package io.bwbroker.core;
+
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls of customers and operators. The caller has authenticated them and calls on the state thread. Each callback
+ * runs exactly once, on that thread, within about 5 s and possibly before the method returns. It must not throw or
+ * call the broker. The broker validates all values, request IDs included.
+ */
+public interface BrokerService {
+    /** Replies when the outcome is final, or with an {@code UNDECIDED} or {@code COMMITTING} reservation after 5 s. */
+    void reserve(String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback);
+
+    void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with a {@code RELEASED} reservation, or with a {@code RELEASING} one after 5 s. */
+    void release(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with what {@link #reserve} would give now: the phase is {@code CONFIRMED} or {@code REFUSED}. */
+    void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
+    void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
+
+    /**
+     * Performs a linearizable read. {@code query} runs at once and must copy what it returns; the reply follows when
+     * all that it saw is committed. A store snapshot that is opened inside {@code callback} is linearizable too.
+     */
+    <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback);
+
+    /**
+     * As {@link #read}, for a listing of reservations: also waits until the store shows no reservation of {@code
+     * customer} as pending that an earlier leader may have confirmed. Replies with the domain's time in milliseconds.
+     */
+    void awaitReservationListing(String customer, Consumer<Reply<Long>> callback);
+
+    /** Returns this node's current state, on any role and without a barrier, for authentication and metrics. */
+    DomainView getLocalView();
+}

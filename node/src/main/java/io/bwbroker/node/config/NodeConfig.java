@@ -1,0 +1,47 @@
+package io.bwbroker.node.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration file of one node, whose JSON names are the components in snake case.
+ *
+ * @param members every node of the domain, in the same order on each of them
+ * @param bindHost the address to listen on and to bind outgoing connections to; null means this member's host
+ * @param dataDir holds the replicated state and nothing else
+ * @param caFile the PEM certificates of the domain's own CA
+ * @param bootstrapFile the domain's first {@code DomainConfig} as JSON, which the first leader writes to the log
+ */
+public record NodeConfig(
+        int formatVersion,
+        String domain,
+        String node,
+        List<Member> members,
+        @Nullable String bindHost,
+        Path dataDir,
+        Path pidFile,
+        Path caFile,
+        Path certificateFile,
+        Path keyFile,
+        Path bootstrapFile) {
+    public static final int FORMAT_VERSION = 1;
+
+    public record Member(String id, String host, int apiPort, int peerPort) {
+        public String getUrl() {
+            return "https://" + host + ":" + apiPort;
+        }
+    }
+
+    public int getLocalIndex() {
+        return members.stream().map(Member::id).toList().indexOf(node);
+    }
+
+    public Member getLocalMember() {
+        return members.get(getLocalIndex());
+    }
+
+    public String getListenHost() {
+        return bindHost == null ? getLocalMember().host() : bindHost;
+    }
+}

@@ -1,0 +1,18 @@
+package io.bwbroker.node.replication;
+
+import org.apache.kafka.raft.RaftLog;
+
+/**
+ * A Raft log whose syncs may run in the background. Its snapshots are small markers: the state that they stand for is
+ * in the store. All methods and the listener run on the state thread.
+ */
+public interface DurableRaftLog extends RaftLog {
+    /** Returns the end of the prefix that survives a power loss. A truncation lowers it, durably, before it returns. */
+    long getDurableEndOffset();
+
+    /** While enabled, {@code flush(false)} only starts a sync. {@code flush(true)} always waits for it. */
+    void setBackgroundFlush(boolean enabled);
+
+    /** {@code listener} runs after a background sync has raised the durable end offset. */
+    void setDurabilityListener(Runnable listener);
+}
