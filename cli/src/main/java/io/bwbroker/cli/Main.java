@@ -1,5 +1,6 @@
 package io.bwbroker.cli;
 
+import io.bwbroker.client.BrokerException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -23,7 +24,7 @@ public final class Main {
 
     private static int reportFailure(Exception failure, CommandLine command, CommandLine.ParseResult unused)
             throws Exception {
-        if (failure instanceof CommandException) {
+        if (failure instanceof CommandException || failure instanceof BrokerException) {
             command.getErr().println("error: " + failure.getMessage());
             return CommandException.EXIT_CODE;
         }

@@ -1,0 +1,177 @@
+package io.bwbroker.cli;
+
+import io.bwbroker.cli.cluster.ClusterManifest;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.DomainEndpoint;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.OperatorClient;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * A picocli mixin that opens clients from {@code DIR/cluster.json}. The file may list only some domains and tokens, and
+ * a relative {@code ca_file} is resolved against DIR. The caller closes the clients.
+ */
+public final class Connection {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The directory with cluster.json.")
+    private Path directory = Path.of("");
+
+    @Option(
+            names = "--customer",
+            paramLabel = "ID",
+            description = "The customer to act as. Default: the only one in cluster.json.")
+    private @Nullable String customer;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "How long each call is retried. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds = (int) BrokerClient.DEFAULT_TIMEOUT.toSeconds();
+
+    private @Nullable ClusterManifest manifest;
+
+    public Connection() {}
+
+    /** For use outside a command line. A null {@code customer} selects the only one. */
+    public Connection(Path directory, @Nullable String customer) {
+        this.directory = directory;
+        this.customer = customer;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public ClusterManifest getManifest() {
+        if (manifest == null) {
+            manifest = readManifest();
+        }
+        return manifest;
+    }
+
+    /** Returns the customers that have a token in any domain. */
+    public SortedSet<String> listCustomers() {
+        SortedSet<String> customers = new TreeSet<>();
+        getManifest()
+                .domains()
+                .forEach(domain -> customers.addAll(getCustomerTokens(domain).keySet()));
+        return customers;
+    }
+
+    public String getCustomer() {
+        SortedSet<String> customers = listCustomers();
+        if (customers.isEmpty()) {
+            throw new CommandException(getManifestFile() + " has no customer_tokens");
+        }
+        if (customer == null ? customers.size() > 1 : !customers.contains(customer)) {
+            throw new CommandException("--customer must be one of: " + String.join(", ", customers));
+        }
+        return customer == null ? customers.first() : customer;
+    }
+
+    /** Opens a client for every domain in which the customer has a token. */
+    public FederationClient openFederation() {
+        String customerId = getCustomer();
+        Map<String, BrokerClient> clients = new HashMap<>();
+        Map<String, String> originsBySite = new HashMap<>();
+        for (Domain domain : getManifest().domains()) {
+            Objects.requireNonNullElse(domain.sites(), List.<String>of())
+                    .forEach(site -> originsBySite.put(site, domain.id()));
+            String token = getCustomerTokens(domain).get(customerId);
+            if (token != null) {
+                clients.put(domain.id(), new BrokerClient(createEndpoint(domain), token, getTimeout()));
+            }
+        }
+        return new FederationClient(clients, originsBySite);
+    }
+
+    /** Opens a client for every domain that has an operator token, by domain ID. The result may be empty. */
+    public SortedMap<String, OperatorClient> openOperators() {
+        SortedMap<String, OperatorClient> clients = new TreeMap<>();
+        for (Domain domain : getManifest().domains()) {
+            if (domain.operatorToken() != null) {
+                clients.put(domain.id(), openOperator(domain.id()));
+            }
+        }
+        return clients;
+    }
+
+    public OperatorClient openOperator(String domainId) {
+        for (Domain domain : getManifest().domains()) {
+            if (domain.id().equals(domainId) && domain.operatorToken() != null) {
+                return new OperatorClient(createEndpoint(domain), domain.operatorToken(), getTimeout());
+            }
+        }
+        throw new CommandException(getManifestFile() + " has no operator_token for domain " + domainId);
+    }
+
+    public DomainEndpoint createEndpoint(Domain domain) {
+        try {
+            return new DomainEndpoint(
+                    domain.id(),
+                    domain.nodes().stream().map(node -> URI.create(node.url())).toList(),
+                    directory.resolve(domain.caFile()));
+        } catch (IllegalArgumentException failure) {
+            throw new CommandException(getManifestFile() + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    private Duration getTimeout() {
+        if (timeoutSeconds < 1) {
+            throw new CommandException("--timeout must be at least 1, but is " + timeoutSeconds);
+        }
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
+    private Path getManifestFile() {
+        return directory.resolve(ClusterManifest.FILE_NAME);
+    }
+
+    private ClusterManifest readManifest() {
+        ClusterManifest result;
+        try {
+            result = ClusterManifest.read(directory);
+        } catch (FileNotFoundException | NoSuchFileException failure) {
+            throw new CommandException(
+                    "cannot open %s; --dir must name a directory such as `bwbroker cluster up` creates"
+                            .formatted(getManifestFile()),
+                    failure);
+        } catch (IOException failure) {
+            throw new CommandException("cannot read " + getManifestFile() + ": " + failure.getMessage(), failure);
+        }
+        if (result == null
+                || result.domains() == null
+                || !result.domains().stream().allMatch(Connection::isComplete)) {
+            throw new CommandException(
+                    getManifestFile() + " needs a list of domains, each with an id, a ca_file and nodes with a url");
+        }
+        return result;
+    }
+
+    private static boolean isComplete(@Nullable Domain domain) {
+        return domain != null
+                && domain.id() != null
+                && domain.caFile() != null
+                && domain.nodes() != null
+                && domain.nodes().stream().allMatch(node -> node != null && node.url() != null);
+    }
+
+    private static Map<String, String> getCustomerTokens(Domain domain) {
+        return Objects.requireNonNullElse(domain.customerTokens(), Map.of());
+    }
+}

@@ -1,0 +1,140 @@
+package io.bwbroker.client;
+
+import io.bwbroker.client.Transport.Call;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A customer's client for one origin domain. Thread-safe.
+ *
+ * <p>Each call is repeated, with the same request ID and across the domain's nodes, until its answer is final. It throws
+ * {@link OutcomeUnknownException} if that takes longer than the timeout, and {@link RejectedException} if the broker
+ * rejects it.
+ */
+public final class BrokerClient implements AutoCloseable {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    public static final int MAX_PAGE_SIZE = 1000;
+
+    private final Transport transport;
+
+    public BrokerClient(DomainEndpoint origin, String token) {
+        this(origin, token, DEFAULT_TIMEOUT);
+    }
+
+    /** {@code timeout} limits each call, with all its retries. */
+    public BrokerClient(DomainEndpoint origin, String token, Duration timeout) {
+        this.transport = new Transport(origin, token, timeout);
+    }
+
+    /** Returns a confirmed or a refused reservation, never a pending one. */
+    public Reservation reserve(String requestId, ReservationRequest request) {
+        HttpResponse<byte[]> response = transport.send(new Call("PUT", createPath(requestId), request, true));
+        return Json.read(
+                response.statusCode() == 409 ? response.body() : transport.requireSuccess(response), Reservation.class);
+    }
+
+    /** Reserves {@code duration} after the end of {@code extendedRequestId}, as the new request {@code requestId}. */
+    public Reservation extend(String requestId, String extendedRequestId, Duration duration) {
+        return reserve(
+                requestId,
+                ReservationRequest.extending(extendedRequestId)
+                        .duration(duration)
+                        .build());
+    }
+
+    /** Returns the reservation, which may be pending, or nothing if the origin has no record of {@code requestId}. */
+    public Optional<Reservation> get(String requestId) {
+        HttpResponse<byte[]> response = transport.send(Call.get(createPath(requestId)));
+        return response.statusCode() == 404
+                ? Optional.empty()
+                : Optional.of(Json.read(transport.requireSuccess(response), Reservation.class));
+    }
+
+    /** Releases the rest of a confirmed reservation, and returns once every domain has done so. */
+    public Reservation release(String requestId) {
+        return send(new Call("DELETE", createPath(requestId), null, true), Reservation.class);
+    }
+
+    public Quote quote(ReservationRequest request) {
+        return send(new Call("POST", "/v1/quotes", request, true), Quote.class);
+    }
+
+    /** Returns up to {@code limit} reservations after the cursor {@code after}, which is null for the first page. */
+    public ReservationPage listPage(ReservationFilter filter, @Nullable String after, int limit) {
+        StringBuilder path = new StringBuilder("/v1/reservations?limit=" + limit);
+        if (after != null) {
+            path.append("&after=").append(Transport.encode(after));
+        }
+        Json.MAPPER
+                .valueToTree(filter)
+                .properties()
+                .forEach(field -> path.append("&" + field.getKey() + "="
+                        + Transport.encode(field.getValue().asText())));
+        return send(Call.get(path.toString()), ReservationPage.class);
+    }
+
+    /** Returns all matching reservations. Pages are fetched as the stream is consumed. */
+    public Stream<Reservation> list(ReservationFilter filter) {
+        return Stream.iterate(
+                        listPage(filter, null, MAX_PAGE_SIZE),
+                        Objects::nonNull,
+                        page -> page.next() == null ? null : listPage(filter, page.next(), MAX_PAGE_SIZE))
+                .flatMap(page -> page.reservations().stream());
+    }
+
+    public Directory getDirectory() {
+        return send(Call.get("/v1/directory"), Directory.class);
+    }
+
+    public CompletableFuture<Reservation> reserveAsync(String requestId, ReservationRequest request) {
+        return runAsync(() -> reserve(requestId, request));
+    }
+
+    public CompletableFuture<Reservation> extendAsync(String requestId, String extendedRequestId, Duration duration) {
+        return runAsync(() -> extend(requestId, extendedRequestId, duration));
+    }
+
+    public CompletableFuture<Optional<Reservation>> getAsync(String requestId) {
+        return runAsync(() -> get(requestId));
+    }
+
+    public CompletableFuture<Reservation> releaseAsync(String requestId) {
+        return runAsync(() -> release(requestId));
+    }
+
+    public CompletableFuture<Quote> quoteAsync(ReservationRequest request) {
+        return runAsync(() -> quote(request));
+    }
+
+    public CompletableFuture<ReservationPage> listPageAsync(
+            ReservationFilter filter, @Nullable String after, int limit) {
+        return runAsync(() -> listPage(filter, after, limit));
+    }
+
+    public CompletableFuture<Directory> getDirectoryAsync() {
+        return runAsync(this::getDirectory);
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    static <T> CompletableFuture<T> runAsync(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+    }
+
+    private <T> T send(Call call, Class<T> responseType) {
+        return Json.read(transport.requireSuccess(transport.send(call)), responseType);
+    }
+
+    private static String createPath(String requestId) {
+        return "/v1/reservations/" + Transport.encode(requestId);
+    }
+}

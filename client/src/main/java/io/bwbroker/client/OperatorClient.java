@@ -1,0 +1,189 @@
+package io.bwbroker.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.client.Transport.Call;
+import java.io.BufferedReader;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's client for one domain. It retries and fails as {@link BrokerClient} does. Thread-safe. */
+public final class OperatorClient implements AutoCloseable {
+    public record NodeStatus(
+            String node,
+            String domain,
+            String role,
+            @Nullable String leader,
+            boolean ready) {}
+
+    public record LinkLoad(String id, long capacityMbps, long peakCommittedMbps, long peakTotalMbps) {}
+
+    public record Hold(String reservationId, List<String> links, long mbps, Instant start, Instant end, long ageMs) {}
+
+    public record Allocation(String reservationId, List<String> links, long mbps, Instant start, Instant end) {}
+
+    public record Decision(
+            long seq,
+            String reservationId,
+            String attempt,
+            String decision,
+            @Nullable String reason,
+            @Nullable String detail,
+            Instant time) {}
+
+    /** A charge or a credit. {@code downstreamDomain} is null in the last domain of the path. */
+    public record LedgerEntry(
+            long seq,
+            String reservationId,
+            long amountMicros,
+            String payer,
+            long downstreamMicros,
+            @Nullable String downstreamDomain,
+            Instant time,
+            Instant billingTime) {}
+
+    private final DomainEndpoint endpoint;
+    private final Transport transport;
+
+    public OperatorClient(DomainEndpoint endpoint, String token) {
+        this(endpoint, token, BrokerClient.DEFAULT_TIMEOUT);
+    }
+
+    /** {@code timeout} limits each call with its retries, and each period without data in a listing. */
+    public OperatorClient(DomainEndpoint endpoint, String token, Duration timeout) {
+        this.endpoint = endpoint;
+        this.transport = new Transport(endpoint, token, timeout);
+    }
+
+    public DomainEndpoint getEndpoint() {
+        return endpoint;
+    }
+
+    public List<LinkLoad> listLinks() {
+        return list("/v1/domain/links", LinkLoad.class);
+    }
+
+    public List<Hold> listHolds() {
+        return list("/v1/domain/holds", Hold.class);
+    }
+
+    public List<Allocation> listAllocations() {
+        return list("/v1/domain/allocations", Allocation.class);
+    }
+
+    public void forEachDecision(long afterSeq, Consumer<Decision> consumer) {
+        forEachLine("/v1/domain/decisions?after=" + afterSeq, Decision.class, consumer);
+    }
+
+    public void forEachCharge(long afterSeq, Consumer<LedgerEntry> consumer) {
+        forEachLine("/v1/domain/charges?after=" + afterSeq, LedgerEntry.class, consumer);
+    }
+
+    public void forEachCredit(long afterSeq, Consumer<LedgerEntry> consumer) {
+        forEachLine("/v1/domain/credits?after=" + afterSeq, LedgerEntry.class, consumer);
+    }
+
+    /** Returns all lines of the newline-delimited listing at {@code path}. */
+    public <T> List<T> list(String path, Class<T> lineType) {
+        List<T> lines = new ArrayList<>();
+        forEachLine(path, lineType, lines::add);
+        return lines;
+    }
+
+    /** Streams the listing at {@code path}. A listing that breaks off throws {@link BrokerException}. */
+    public <T> void forEachLine(String path, Class<T> lineType, Consumer<T> consumer) {
+        HttpResponse<Object> response = transport.send(
+                Call.get(path),
+                head -> head.statusCode() == 200
+                        ? BodySubscribers.mapping(BodySubscribers.ofInputStream(), body -> body)
+                        : BodySubscribers.mapping(BodyHandlers.ofByteArray().apply(head), body -> body));
+        if (!(response.body() instanceof InputStream body)) {
+            throw transport.createRejection(response.statusCode(), (byte[]) response.body());
+        }
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(addReadTimeout(body), UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                consumer.accept(Json.MAPPER.readValue(line, lineType));
+            }
+        } catch (IOException failure) {
+            throw new BrokerException(
+                    "the listing " + path + " of domain " + endpoint.id() + " is incomplete: " + failure, failure);
+        }
+    }
+
+    /**
+     * Calls any endpoint that answers with one JSON value; an empty response gives a missing node. A POST is not
+     * repeated once a node may have acted on it.
+     *
+     * @param path starts with a slash, and is already URL-encoded
+     * @param body a {@link JsonNode}, map or record, or null for none
+     */
+    public JsonNode call(String method, String path, @Nullable Object body) {
+        byte[] response =
+                transport.requireSuccess(transport.send(new Call(method, path, body, !method.equals("POST"))));
+        return response.length == 0 ? Json.MAPPER.missingNode() : Json.read(response, JsonNode.class);
+    }
+
+    public Directory getDirectory() {
+        return Json.read(transport.requireSuccess(transport.send(Call.get("/v1/directory"))), Directory.class);
+    }
+
+    /** Asks the one node {@code nodeUrl}, without a retry. It works with any token. */
+    public NodeStatus getStatus(URI nodeUrl) {
+        return Json.read(transport.getFromNode(nodeUrl, "/v1/status"), NodeStatus.class);
+    }
+
+    /** Returns the Prometheus text of the one node {@code nodeUrl}, without a retry. */
+    public String getMetrics(URI nodeUrl) {
+        return new String(transport.getFromNode(nodeUrl, "/metrics"), UTF_8);
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    /** Closes {@code body}, which fails the blocked read, if a paused node sends nothing for the timeout. */
+    private InputStream addReadTimeout(InputStream body) {
+        return new FilterInputStream(body) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                CompletableFuture<Boolean> timedOut = new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, transport.getTimeout().toMillis(), MILLISECONDS);
+                timedOut.thenAccept(expired -> {
+                    if (expired) {
+                        closeBody();
+                    }
+                });
+                try {
+                    return super.read(buffer, offset, length);
+                } finally {
+                    timedOut.complete(false);
+                }
+            }
+
+            private void closeBody() {
+                try {
+                    body.close();
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            }
+        };
+    }
+}

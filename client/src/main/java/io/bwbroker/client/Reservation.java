@@ -1,0 +1,57 @@
+package io.bwbroker.client;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The origin's record of one request.
+ *
+ * @param reservationId {@code ORIGIN/CUSTOMER/REQUEST_ID}
+ * @param state "scheduled", "active", "ended", "releasing" or "released"; null unless
+ *     confirmed
+ * @param earlierRefusals the refusals that the origin routed around
+ * @param createdAt the billing time of the charges; {@code releasedAt} is that of the credits
+ */
+public record Reservation(
+        String reservationId,
+        String requestId,
+        Outcome outcome,
+        @Nullable String state,
+        String source,
+        String destination,
+        long mbps,
+        Instant start,
+        Instant end,
+        List<String> path,
+        List<Hop> hops,
+        @Nullable Long totalMicros,
+        @Nullable Long creditMicros,
+        @Nullable Refusal refusal,
+        List<Refusal> earlierRefusals,
+        Instant createdAt,
+        @Nullable Instant releasedAt,
+        @JsonProperty("extends") @Nullable String extendedRequestId,
+        @Nullable String diverseFrom) {
+
+    public enum Outcome {
+        @JsonProperty("pending")
+        PENDING,
+        @JsonProperty("confirmed")
+        CONFIRMED,
+        @JsonProperty("refused")
+        REFUSED
+    }
+
+    @JsonIgnore
+    public boolean isConfirmed() {
+        return outcome == Outcome.CONFIRMED;
+    }
+
+    @JsonIgnore
+    public String getOrigin() {
+        return reservationId.substring(0, reservationId.indexOf('/'));
+    }
+}

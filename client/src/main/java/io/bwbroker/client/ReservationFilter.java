@@ -1,0 +1,15 @@
+package io.bwbroker.client;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Selects reservations in a listing; a null field selects all. {@code [from, to)} must overlap the reserved time. */
+public record ReservationFilter(
+        @Nullable String outcome,
+        @Nullable String state,
+        @Nullable String source,
+        @Nullable String destination,
+        @Nullable Instant from,
+        @Nullable Instant to) {
+    public static final ReservationFilter ALL = new ReservationFilter(null, null, null, null, null, null);
+}

@@ -1,0 +1,8 @@
+package io.bwbroker.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One page of a listing. {@code next} is the cursor of the following page, or null on the last. */
+public record ReservationPage(
+        List<Reservation> reservations, @Nullable String next) {}

@@ -1,0 +1,118 @@
+package io.bwbroker.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a reservation or a quote. Null fields are not sent, and the origin validates the rest. */
+public record ReservationRequest(
+        @Nullable String source,
+        @Nullable String destination,
+        @Nullable Long mbps,
+        @Nullable Long durationS,
+        @Nullable Instant start,
+        @Nullable Instant end,
+        @Nullable List<String> path,
+        @Nullable Long maxPriceMicros,
+        @JsonProperty("extends") @Nullable String extendedRequestId,
+        @Nullable String diverseFrom,
+        @Nullable List<String> diverseFromPath,
+        @Nullable Boolean protectable) {
+
+    /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
+    public static Builder between(String source, String destination, long mbps) {
+        Builder builder = new Builder();
+        builder.source = source;
+        builder.destination = destination;
+        builder.mbps = mbps;
+        return builder;
+    }
+
+    /** Begins a request for more time after the reservation {@code requestId}, on its path and at its bandwidth. */
+    public static Builder extending(String requestId) {
+        Builder builder = new Builder();
+        builder.extendedRequestId = requestId;
+        return builder;
+    }
+
+    /** Each setter takes null for "not set". */
+    public static final class Builder {
+        private @Nullable String source;
+        private @Nullable String destination;
+        private @Nullable Long mbps;
+        private @Nullable Long durationS;
+        private @Nullable Instant start;
+        private @Nullable Instant end;
+        private @Nullable List<String> path;
+        private @Nullable Long maxPriceMicros;
+        private @Nullable String extendedRequestId;
+        private @Nullable String diverseFrom;
+        private @Nullable List<String> diverseFromPath;
+        private boolean protectable;
+
+        private Builder() {}
+
+        public Builder duration(@Nullable Duration duration) {
+            this.durationS = duration == null ? null : duration.toSeconds();
+            return this;
+        }
+
+        /** The default is the time at which the origin first receives the request. */
+        public Builder start(@Nullable Instant start) {
+            this.start = start;
+            return this;
+        }
+
+        public Builder end(@Nullable Instant end) {
+            this.end = end;
+            return this;
+        }
+
+        /** Sets the inter-domain links in order. By default the origin routes. */
+        public Builder path(@Nullable List<String> path) {
+            this.path = path == null ? null : List.copyOf(path);
+            return this;
+        }
+
+        public Builder maxPriceMicros(@Nullable Long maxPriceMicros) {
+            this.maxPriceMicros = maxPriceMicros;
+            return this;
+        }
+
+        /** Avoids the inter-domain links and transit domains of the reservation {@code requestId}. */
+        public Builder diverseFrom(@Nullable String requestId) {
+            this.diverseFrom = requestId;
+            return this;
+        }
+
+        /** As {@link #diverseFrom}, for a path that is not booked. */
+        public Builder diverseFromPath(@Nullable List<String> path) {
+            this.diverseFromPath = path == null ? null : List.copyOf(path);
+            return this;
+        }
+
+        /** Asks for a route that leaves a second, diverse one. */
+        public Builder protectable(boolean protectable) {
+            this.protectable = protectable;
+            return this;
+        }
+
+        public ReservationRequest build() {
+            return new ReservationRequest(
+                    source,
+                    destination,
+                    mbps,
+                    durationS,
+                    start,
+                    end,
+                    path,
+                    maxPriceMicros,
+                    extendedRequestId,
+                    diverseFrom,
+                    diverseFromPath,
+                    protectable ? true : null);
+        }
+    }
+}
