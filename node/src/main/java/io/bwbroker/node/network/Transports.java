@@ -1,0 +1,71 @@
+package io.bwbroker.node.network;
+
+import io.bwbroker.node.config.NodeConfig;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+
+/** Creates a node's sockets, on epoll where it is available and on NIO elsewhere. */
+public final class Transports {
+    private Transports() {}
+
+    /** The bootstraps of this class work only on an event loop that was built from this factory. */
+    public static IoHandlerFactory createIoHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** The caller adds the child handler and binds. */
+    public static ServerBootstrap createServerBootstrap(EventLoop eventLoop) {
+        return new ServerBootstrap()
+                .group(eventLoop)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true);
+    }
+
+    /**
+     * Returns a bootstrap whose connections come from the listen address of {@code config}, unless that is a wildcard,
+     * and which resolves remote DNS names on {@code worker}. This method resolves the listen address itself, so call it
+     * once at start-up and {@link Bootstrap#clone} the result.
+     */
+    public static Bootstrap createClientBootstrap(NodeConfig config, EventLoop eventLoop, Executor worker) {
+        // SO_REUSEADDR lets a node listen on a port that an outgoing connection happens to use as its ephemeral port.
+        Bootstrap bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .resolver(new WorkerResolverGroup(worker))
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.SO_KEEPALIVE, true);
+        InetSocketAddress localAddress = new InetSocketAddress(config.getListenHost(), 0);
+        if (localAddress.isUnresolved() || !localAddress.getAddress().isAnyLocalAddress()) {
+            bootstrap.localAddress(localAddress);
+            if (Epoll.isAvailable()) {
+                // The port is then chosen by connect(), which can share it between different destinations.
+                bootstrap.option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+            }
+        }
+        return bootstrap;
+    }
+
+    /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */
+    public static void limitUnsentBytes(Channel channel, long byteCount) {
+        if (channel instanceof EpollSocketChannel epollChannel) {
+            epollChannel.config().setTcpNotSentLowAt(byteCount);
+        }
+    }
+}

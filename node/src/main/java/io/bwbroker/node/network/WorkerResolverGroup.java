@@ -1,0 +1,72 @@
+package io.bwbroker.node.network;
+
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Runs the JDK's blocking DNS lookups on a worker, at most one per name at a time. IP literals need no lookup. */
+final class WorkerResolverGroup extends AddressResolverGroup<InetSocketAddress> {
+    private final Executor worker;
+    private final Map<String, CompletableFuture<List<InetAddress>>> lastLookups = new ConcurrentHashMap<>();
+
+    WorkerResolverGroup(Executor worker) {
+        this.worker = worker;
+    }
+
+    @Override
+    protected AddressResolver<InetSocketAddress> newResolver(EventExecutor eventLoop) {
+        return new InetNameResolver(eventLoop) {
+            @Override
+            protected void doResolve(String host, Promise<InetAddress> promise) {
+                resolveHost(host, List::getFirst, promise);
+            }
+
+            @Override
+            protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
+                resolveHost(host, addresses -> addresses, promise);
+            }
+        }.asAddressResolver();
+    }
+
+    private <T> void resolveHost(String host, Function<List<InetAddress>, T> selector, Promise<T> promise) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        if (literal != null) {
+            promise.setSuccess(selector.apply(List.of(literal)));
+            return;
+        }
+        lastLookups
+                .compute(
+                        host,
+                        (_, lookup) -> lookup != null && !lookup.isDone()
+                                ? lookup
+                                : CompletableFuture.supplyAsync(() -> lookUpHost(host), worker))
+                .whenComplete((addresses, failure) -> {
+                    if (failure == null) {
+                        promise.trySuccess(selector.apply(addresses));
+                    } else {
+                        promise.tryFailure(failure.getCause());
+                    }
+                });
+    }
+
+    private static List<InetAddress> lookUpHost(String host) {
+        try {
+            return List.of(InetAddress.getAllByName(host));
+        } catch (UnknownHostException e) {
+            throw new CompletionException(e);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.bwbroker.node.security;
+
+import io.bwbroker.node.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+
+/** A certificate and its private key. */
+public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
+    /** @throws ConfigException if a file is unreadable or invalid, or the key does not match the certificate */
+    static CertifiedKey read(Path certificateFile, Path keyFile) {
+        X509Certificate certificate = Pem.readCertificates(certificateFile).getFirst();
+        PrivateKey key = Pem.readKey(keyFile);
+        if (!Signatures.isKeyPair(certificate, key)) {
+            throw new ConfigException(keyFile, "the key does not match the certificate in " + certificateFile);
+        }
+        return new CertifiedKey(certificate, key);
+    }
+
+    public String getCertificatePem() {
+        return Pem.encodeCertificate(certificate);
+    }
+
+    public String getKeyPem() {
+        return Pem.encodeKey(key);
+    }
+
+    /** Replaces each file atomically. {@code keyFile} gets mode 0600. */
+    public void write(Path certificateFile, Path keyFile) throws IOException {
+        Pem.writeFile(keyFile, getKeyPem(), "rw-------");
+        Pem.writeFile(certificateFile, getCertificatePem(), "rw-r--r--");
+    }
+
+    @Override
+    public String toString() {
+        return certificate.getSubjectX500Principal().getName();
+    }
+}

@@ -1,0 +1,141 @@
+package io.bwbroker.node.security;
+
+import io.bwbroker.node.config.ConfigException;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.security.TlsContexts.Purpose;
+import io.bwbroker.proto.Directory;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's key and certificate, and the CAs that it trusts. It is thread-safe.
+ *
+ * <p>Each getter first reloads the three PEM files if one has changed, so callers request a context for every new
+ * connection. While the files are invalid or inconsistent, the previous ones stay in use.
+ */
+public final class NodeIdentity {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+
+    private final NodeConfig config;
+    private final TrustStore trustStore;
+    private List<String> fileVersions;
+    private TlsContexts contexts;
+
+    private NodeIdentity(NodeConfig config) {
+        this.config = config;
+        trustStore = new TrustStore(config.domain());
+        fileVersions = readFileVersions(config);
+        contexts = loadFiles(config, trustStore);
+    }
+
+    /** @throws ConfigException unless the certificate is valid, names this node, and matches the key and ca_file */
+    public static NodeIdentity load(NodeConfig config) {
+        return new NodeIdentity(config);
+    }
+
+    /** Returns a signature for {@link Signatures#verify}, made with the key of the last returned certificate. */
+    public byte[] sign(byte[] data) {
+        try {
+            return Signatures.sign(getLoadedContexts().getCertifiedKey().key(), data);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot sign with the key in " + config.keyFile(), e);
+        }
+    }
+
+    public String getCertificatePem() {
+        return reloadIfChanged().getCertifiedKey().getCertificatePem();
+    }
+
+    /** TLS 1.2 and 1.3 without client certificates, offering h2 and http/1.1. */
+    public SslContext getApiServerContext() {
+        return reloadIfChanged().getContext(Purpose.API_SERVER);
+    }
+
+    /** Offers h2, and accepts any node of this domain as the server. */
+    public SslContext getApiClientContext() {
+        return reloadIfChanged().getContext(Purpose.API_CLIENT);
+    }
+
+    /** Mutual TLS 1.3. The caller authorizes the name that {@link #authenticate} returns. */
+    public SslContext getPeerServerContext() {
+        return reloadIfChanged().getContext(Purpose.PEER_SERVER);
+    }
+
+    /** Mutual TLS 1.3. The caller authorizes the name that {@link #authenticate} returns. */
+    public SslContext getPeerClientContext() {
+        return reloadIfChanged().getContext(Purpose.PEER_CLIENT);
+    }
+
+    /** Trusts each domain's CAs for that domain only. The CAs in ca_file stay trusted for this node's domain. */
+    public void setDirectory(Directory directory) {
+        reloadIfChanged();
+        trustStore.setDirectory(directory);
+    }
+
+    /** Returns the name in {@code certificate}, if it is unexpired and a trusted CA of the named domain issued it. */
+    public PeerName authenticate(X509Certificate certificate) throws CertificateException {
+        return trustStore.authenticate(certificate);
+    }
+
+    private synchronized TlsContexts getLoadedContexts() {
+        return contexts;
+    }
+
+    private synchronized TlsContexts reloadIfChanged() {
+        List<String> currentVersions = readFileVersions(config);
+        if (!currentVersions.equals(fileVersions)) {
+            fileVersions = currentVersions;
+            try {
+                contexts = loadFiles(config, trustStore);
+                LOG.info("Reloaded the certificate from {}", config.certificateFile());
+            } catch (ConfigException e) {
+                LOG.warn("Keeping the previous certificate: {}", e.getMessage());
+            }
+        }
+        return contexts;
+    }
+
+    /** Changes {@code trustStore} only if all files are valid. */
+    private static TlsContexts loadFiles(NodeConfig config, TrustStore trustStore) {
+        List<X509Certificate> authorities = Pem.readCertificates(config.caFile());
+        CertifiedKey certifiedKey = CertifiedKey.read(config.certificateFile(), config.keyFile());
+        PeerName expectedName = new PeerName(config.domain(), config.node());
+        try {
+            PeerName name = PeerName.readClaim(certifiedKey.certificate());
+            if (!name.equals(expectedName)) {
+                throw new CertificateException("it names " + name + " instead of " + expectedName);
+            }
+            certifiedKey.certificate().checkValidity();
+            TrustStore.findIssuer(certifiedKey.certificate(), authorities).checkValidity();
+        } catch (CertificateException e) {
+            throw new ConfigException(
+                    config.certificateFile(), "is not valid with ca_file " + config.caFile() + ": " + e.getMessage());
+        }
+        trustStore.setFileAuthorities(authorities);
+        return new TlsContexts(certifiedKey, trustStore, config.domain());
+    }
+
+    private static List<String> readFileVersions(NodeConfig config) {
+        List<String> versions = new ArrayList<>();
+        for (Path file : List.of(config.caFile(), config.certificateFile(), config.keyFile())) {
+            try {
+                BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+                versions.add(attributes.fileKey() + " " + attributes.size() + " "
+                        + attributes.lastModifiedTime().toMillis());
+            } catch (IOException e) {
+                versions.add("unreadable");
+            }
+        }
+        return versions;
+    }
+}
