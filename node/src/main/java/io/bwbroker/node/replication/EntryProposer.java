@@ -1,0 +1,113 @@
+package io.bwbroker.node.replication;
+
+import io.bwbroker.core.StateMachine;
+import org.apache.kafka.raft.QuorumState;
+
+/** Tells the state machine when it has leadership, paces its entries, and hands leadership over. */
+final class EntryProposer {
+    private static final int NOT_LEADING = -1;
+    /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
+    private static final long TRANSFER_TIMEOUT_MS = 200;
+
+    private final ReplicaOptions options;
+    private final ReplicaClock clock;
+    private final DurableRaftLog log;
+    private final RaftEngine engine;
+    private final EntryApplier applier;
+    private final StateMachine stateMachine;
+    private int leadingTerm = NOT_LEADING;
+    private long lastProposalMs;
+    /** Since when the state machine has had unproposed records, or 0. */
+    private long deferredSinceMs;
+    /** When a hand-over ends in a resignation at the latest, or 0 if none is in progress. */
+    private long transferDeadlineMs;
+
+    private long proposedEntryCount;
+
+    EntryProposer(
+            ReplicaOptions options,
+            ReplicaClock clock,
+            DurableRaftLog log,
+            RaftEngine engine,
+            EntryApplier applier,
+            StateMachine stateMachine) {
+        this.options = options;
+        this.clock = clock;
+        this.log = log;
+        this.engine = engine;
+        this.applier = applier;
+        this.stateMachine = stateMachine;
+    }
+
+    boolean isLeading() {
+        return leadingTerm != NOT_LEADING;
+    }
+
+    boolean isTransferring() {
+        return transferDeadlineMs != 0;
+    }
+
+    long getProposedEntryCount() {
+        return proposedEntryCount;
+    }
+
+    /** Reports a change of leadership to the state machine. Call it before and after entries are applied. */
+    void updateLeadership() {
+        QuorumState quorum = engine.getQuorum();
+        if (isLeading() && (!quorum.isLeader() || quorum.epoch() != leadingTerm)) {
+            leadingTerm = NOT_LEADING;
+            deferredSinceMs = 0;
+            transferDeadlineMs = 0;
+            stateMachine.onLeadershipLost();
+        }
+        if (!isLeading() && quorum.isLeader() && applier.getPosition().term() == quorum.epoch()) {
+            leadingTerm = quorum.epoch();
+            stateMachine.onLeadershipGained(leadingTerm);
+        }
+    }
+
+    void beginTransfer() {
+        if (isLeading() && !isTransferring()) {
+            transferDeadlineMs = clock.readElapsedMs() + TRANSFER_TIMEOUT_MS;
+        }
+    }
+
+    /** Proposes an entry if one is due, and returns the delay until the next one may be. */
+    long poll() {
+        if (!isLeading()) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long nowMs = clock.getElapsedMs();
+        long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
+        if (isTransferring()) {
+            if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
+                return transferDeadlineMs - nowMs;
+            }
+            engine.resignLeadership();
+            return 0;
+        }
+        StateMachine.Urgency urgency = stateMachine.getUrgency();
+        if (urgency == StateMachine.Urgency.NONE) {
+            deferredSinceMs = 0;
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        if (deferredSinceMs == 0) {
+            deferredSinceMs = nowMs;
+        }
+        if (inFlightCount >= options.maxInFlightEntries()) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long proposalTimeMs = lastProposalMs + options.minEntryIntervalMs();
+        if (urgency == StateMachine.Urgency.DEFERRED) {
+            proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
+        }
+        if (nowMs < proposalTimeMs) {
+            return proposalTimeMs - nowMs;
+        }
+        lastProposalMs = nowMs;
+        deferredSinceMs = 0;
+        proposedEntryCount++;
+        engine.appendRecord(stateMachine.pollEntry());
+        return stateMachine.getUrgency() == StateMachine.Urgency.NONE ? ReplicaClock.NO_DEADLINE_MS : 0;
+    }
+}

@@ -1,0 +1,69 @@
+package io.bwbroker.node.replication;
+
+import io.bwbroker.node.storage.LogPosition;
+import io.bwbroker.node.storage.ReplicaStore;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.server.common.KRaftVersion;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.snapshot.RecordsSnapshotWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the log. At each checkpoint it flushes the store, and then deletes the log before the <em>previous</em>
+ * checkpoint, which leaves a tail for slow followers. The snapshot that replaces the prefix is an empty marker.
+ */
+final class LogCompactor {
+    private final ReplicaOptions options;
+    private final ReplicaClock clock;
+    private final DurableRaftLog log;
+    private final ReplicaStore store;
+    private final EntryApplier applier;
+    private LogPosition checkpoint;
+    private long checkpointBytes;
+    private @Nullable CompletableFuture<LogPosition> pendingFlush;
+
+    LogCompactor(ReplicaOptions options, ReplicaClock clock, ReplicaStorage storage, EntryApplier applier) {
+        this.options = options;
+        this.clock = clock;
+        this.log = storage.log();
+        this.store = storage.store();
+        this.applier = applier;
+        checkpoint = store.getAppliedPosition();
+    }
+
+    void poll() {
+        if (pendingFlush != null && pendingFlush.isDone()) {
+            LogPosition flushedPosition = pendingFlush.join();
+            pendingFlush = null;
+            deleteLogBefore(checkpoint);
+            checkpoint = flushedPosition;
+        }
+        if (pendingFlush == null && applier.isStoreComplete() && isCheckpointDue()) {
+            checkpointBytes = applier.getAppliedBytes();
+            pendingFlush = store.flush();
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        return applier.getAppliedBytes() - checkpointBytes >= options.checkpointIntervalBytes()
+                || applier.getPosition().offset() - checkpoint.offset() >= options.checkpointIntervalEntries();
+    }
+
+    private void deleteLogBefore(LogPosition position) {
+        if (position.offset() <= log.startOffset()
+                || position.offset() > log.highWatermark().offset()) {
+            return;
+        }
+        OffsetAndEpoch snapshotId = new OffsetAndEpoch(position.offset(), position.term());
+        log.createNewSnapshot(snapshotId).ifPresent(rawWriter -> {
+            try (RecordsSnapshotWriter<byte[]> writer = new RecordsSnapshotWriter.Builder()
+                    .setRawSnapshotWriter(rawWriter)
+                    .setKraftVersion(KRaftVersion.KRAFT_VERSION_0)
+                    .setTime(clock)
+                    .build(new EntrySerde())) {
+                writer.freeze();
+            }
+        });
+        log.deleteBeforeSnapshot(snapshotId);
+    }
+}

@@ -1,0 +1,202 @@
+package io.bwbroker.node.replication;
+
+import io.bwbroker.node.storage.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that this member's disk is empty or older than it was, and remembers that until the member has recovered.
+ *
+ * <p>Every message carries the sender's record of every member's {@link Progress}. A member that finds a record of
+ * itself ahead of its disk has lost data. Because it checks a message's records before the message's content, it
+ * compares with a peer before it exchanges votes with that peer.
+ */
+final class LostDiskGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LostDiskGuard.class);
+    private static final String GUARD_NAME = "guard";
+    private static final String PROGRESS_NAME = "progress";
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaOptions options;
+    private final ReplicaClock clock;
+    private final VersionedMetadata metadata;
+    private final ElectionStore electionStore;
+    private final Progress[] records;
+    private boolean recovering;
+    /** The offset after a new entry that a majority committed without this member, or 0 if none is known. */
+    private long recoveryOffset;
+
+    private boolean recordsChanged;
+    private long lastWriteMs;
+    private @Nullable CompletableFuture<?> pendingWrite;
+
+    LostDiskGuard(
+            ReplicaEnvironment environment,
+            ReplicaOptions options,
+            ReplicaClock clock,
+            VersionedMetadata metadata,
+            ElectionStore electionStore) {
+        this.environment = environment;
+        this.options = options;
+        this.clock = clock;
+        this.metadata = metadata;
+        this.electionStore = electionStore;
+        records = new Progress[environment.memberCount()];
+        Arrays.fill(records, Progress.INITIAL);
+
+        ByteBuffer guardState = metadata.readValue(GUARD_NAME);
+        if (guardState == null) {
+            beginRecovery("the data directory is empty");
+        } else {
+            recovering = guardState.get() != 0;
+            records[environment.localIndex()] = Progress.readFrom(guardState);
+        }
+        ByteBuffer storedRecords = metadata.readValue(PROGRESS_NAME);
+        if (storedRecords != null) {
+            List<Progress> stored = new ArrayList<>();
+            while (storedRecords.hasRemaining()) {
+                stored.add(Progress.readFrom(storedRecords));
+            }
+            if (stored.size() != records.length) {
+                throw new IllegalStateException("the data directory belongs to a group with memberCount="
+                        + stored.size() + ", but the configuration has memberCount=" + records.length);
+            }
+            mergeRecords(environment.localIndex(), stored);
+        }
+    }
+
+    /** Marks the disk of a member of a new group as complete. */
+    static void initializeMetadata(VersionedMetadata metadata) {
+        writeGuardState(metadata, false, Progress.INITIAL);
+    }
+
+    boolean isRecovering() {
+        return recovering;
+    }
+
+    /**
+     * Returns whether the votes and acknowledgements of a member that lost its disk are ignored. In a group of two they
+     * are needed for any majority, and are safe: the other member holds every committed entry and is the only candidate.
+     */
+    boolean excludesRecoveringMembers() {
+        return records.length > 2;
+    }
+
+    Progress getRecord(int memberIndex) {
+        return records[memberIndex];
+    }
+
+    /** Returns the records to send, with the local one up to date. */
+    List<Progress> getRecords() {
+        updateLocalRecord();
+        return List.of(records);
+    }
+
+    /** Adopts the records that {@code senderIndex} holds, and begins recovery if they show a local loss. */
+    void mergeRecords(int senderIndex, List<Progress> senderRecords) {
+        Progress local = updateLocalRecord();
+        for (int index = 0; index < records.length; index++) {
+            raiseRecord(index, senderRecords.get(index));
+        }
+        Progress recorded = senderRecords.get(environment.localIndex());
+        if (local.isBehind(recorded)) {
+            beginRecovery("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
+        }
+    }
+
+    /**
+     * Stops this member from voting until it has recovered.
+     *
+     * @throws CorruptDataException if the group has no other member
+     */
+    void beginRecovery(String cause) {
+        if (records.length == 1) {
+            throw new CorruptDataException(
+                    "replicated state is lost, and a single-node domain has no peer to recover it from: " + cause);
+        }
+        LOGGER.warn("Recovering from a lost disk: {}", cause);
+        recovering = true;
+        saveGuardState();
+    }
+
+    /** Makes the local record independent of the log. Call it before the log is truncated. */
+    void saveGuardState() {
+        writeGuardState(metadata, recovering, updateLocalRecord());
+    }
+
+    /** Accepts a leader's {@link MessageHeader#recoveryOffset}. */
+    void offerRecoveryOffset(long offset) {
+        if (recovering && recoveryOffset == 0) {
+            recoveryOffset = offset;
+        }
+    }
+
+    /** Ends recovery when it is complete, and persists changed records. Returns the delay until more work is due. */
+    long poll(long appliedOffset) {
+        if (recovering && recoveryOffset > 0 && appliedOffset >= recoveryOffset) {
+            LOGGER.info("Recovered from a lost disk at offset={}", appliedOffset);
+            recovering = false;
+            recoveryOffset = 0;
+            saveGuardState();
+        }
+        if (pendingWrite != null) {
+            if (!pendingWrite.isDone()) {
+                return ReplicaClock.NO_DEADLINE_MS;
+            }
+            pendingWrite.join();
+            pendingWrite = null;
+        }
+        updateLocalRecord();
+        if (!recordsChanged) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long delayMs = lastWriteMs + options.progressWriteIntervalMs() - clock.getElapsedMs();
+        if (delayMs > 0) {
+            return delayMs;
+        }
+        List<Progress> snapshot = List.of(records);
+        recordsChanged = false;
+        lastWriteMs = clock.getElapsedMs();
+        pendingWrite = environment.runOnWorker(() -> {
+            writeRecords(snapshot);
+            return snapshot;
+        });
+        return ReplicaClock.NO_DEADLINE_MS;
+    }
+
+    /** Makes the next poll persist the records: with a member gone, this one may be the only witness. */
+    void expediteWrite() {
+        lastWriteMs = 0;
+    }
+
+    /** Persists the records on the calling thread. */
+    void flushRecords() {
+        writeRecords(getRecords());
+    }
+
+    private void writeRecords(List<Progress> snapshot) {
+        metadata.writeValue(PROGRESS_NAME, output -> snapshot.forEach(progress -> progress.writeTo(output)));
+    }
+
+    private Progress updateLocalRecord() {
+        raiseRecord(environment.localIndex(), electionStore.getDurableProgress());
+        return records[environment.localIndex()];
+    }
+
+    private void raiseRecord(int memberIndex, Progress progress) {
+        if (records[memberIndex].isBehind(progress)) {
+            records[memberIndex] = records[memberIndex].mergeWith(progress);
+            recordsChanged = true;
+        }
+    }
+
+    private static void writeGuardState(VersionedMetadata metadata, boolean recovering, Progress minimumProgress) {
+        metadata.writeValue(GUARD_NAME, output -> minimumProgress.writeTo(output.put((byte) (recovering ? 1 : 0))));
+    }
+}

@@ -1,0 +1,117 @@
+package io.bwbroker.node.replication;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.node.replication.GroupMessage.ChunkRefusal;
+import io.bwbroker.node.replication.GroupMessage.ChunkRequest;
+import io.bwbroker.node.replication.GroupMessage.ChunkResponse;
+import io.bwbroker.node.replication.GroupMessage.Heartbeat;
+import io.bwbroker.node.replication.GroupMessage.Request;
+import io.bwbroker.node.replication.GroupMessage.Response;
+import io.bwbroker.node.storage.LogPosition;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.FetchSnapshotResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.UnalignedMemoryRecords;
+
+/** The wire format within a group: a {@link MessageHeader}, a type byte and the fields of a {@link GroupMessage}. */
+final class MessageCodec {
+    private static final byte HEARTBEAT = 0;
+    private static final byte REQUEST = 1;
+    private static final byte RESPONSE = 2;
+    private static final byte CHUNK_REQUEST = 3;
+    private static final byte CHUNK_RESPONSE = 4;
+    private static final byte CHUNK_REFUSAL = 5;
+    /** An upper bound of the type byte and the fixed-size fields of any message. */
+    private static final int MAX_FIXED_BYTES = 32;
+
+    private MessageCodec() {}
+
+    static ByteBuffer encodeMessage(MessageHeader header, GroupMessage message) {
+        ByteBuffer output = switch (message) {
+            case Heartbeat heartbeat -> header.encode(MAX_FIXED_BYTES).put(HEARTBEAT);
+            case Request request -> encodeRaftData(header, REQUEST, request.correlationId(), request.data());
+            case Response response -> encodeRaftData(header, RESPONSE, response.correlationId(), response.data());
+            case ChunkRequest request ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(CHUNK_REQUEST)
+                        .putLong(request.transferId())
+                        .putInt(request.chunkIndex())
+                        .putLong(request.minOffset());
+            case ChunkResponse response ->
+                header.encode(MAX_FIXED_BYTES + response.data().size())
+                        .put(CHUNK_RESPONSE)
+                        .putLong(response.transferId())
+                        .putLong(response.position().offset())
+                        .putInt(response.position().term())
+                        .put((byte) (response.last() ? 1 : 0))
+                        .put(response.data().asReadOnlyByteBuffer());
+            case ChunkRefusal refusal ->
+                header.encode(MAX_FIXED_BYTES).put(CHUNK_REFUSAL).putLong(refusal.transferId());
+        };
+        return output.flip();
+    }
+
+    /** Decodes what follows the header. The result may refer to {@code input}. */
+    static GroupMessage decodeMessage(ByteBuffer input) {
+        byte type = input.get();
+        return switch (type) {
+            case HEARTBEAT -> new Heartbeat();
+            case REQUEST -> new Request(input.getInt(), decodeRaftData(input, true));
+            case RESPONSE -> new Response(input.getInt(), decodeRaftData(input, false));
+            case CHUNK_REQUEST -> new ChunkRequest(input.getLong(), input.getInt(), input.getLong());
+            case CHUNK_RESPONSE ->
+                new ChunkResponse(
+                        input.getLong(),
+                        new LogPosition(input.getLong(), input.getInt()),
+                        input.get() != 0,
+                        UnsafeByteOperations.unsafeWrap(input));
+            case CHUNK_REFUSAL -> new ChunkRefusal(input.getLong());
+            default -> throw new IllegalArgumentException("unknown message type=" + type);
+        };
+    }
+
+    private static ByteBuffer encodeRaftData(MessageHeader header, byte type, int correlationId, ApiMessage data) {
+        if (data instanceof FetchSnapshotResponseData response) {
+            convertSnapshotRecords(response);
+        }
+        short version = data.highestSupportedVersion();
+        ObjectSerializationCache cache = new ObjectSerializationCache();
+        ByteBuffer output = header.encode(MAX_FIXED_BYTES + data.size(cache, version));
+        output.put(type).putInt(correlationId).putShort(data.apiKey()).putShort(version);
+        data.write(new ByteBufferAccessor(output), cache, version);
+        return output;
+    }
+
+    /** Only {@link MemoryRecords} serialize, and an error response has no records at all (KAFKA-21908). */
+    private static void convertSnapshotRecords(FetchSnapshotResponseData response) {
+        for (var topic : response.topics()) {
+            for (var partition : topic.partitions()) {
+                if (partition.unalignedRecords() instanceof UnalignedMemoryRecords records) {
+                    partition.setUnalignedRecords(MemoryRecords.readableRecords(records.buffer()));
+                } else if (partition.unalignedRecords() == null) {
+                    partition.setUnalignedRecords(MemoryRecords.EMPTY);
+                }
+            }
+        }
+    }
+
+    private static ApiMessage decodeRaftData(ByteBuffer input, boolean request) {
+        ApiKeys apiKey = ApiKeys.forId(input.getShort());
+        ApiMessage data = switch (apiKey) {
+            case FETCH, FETCH_SNAPSHOT, VOTE, BEGIN_QUORUM_EPOCH, END_QUORUM_EPOCH ->
+                request ? apiKey.messageType.newRequest() : apiKey.messageType.newResponse();
+            default -> throw new IllegalArgumentException("unexpected apiKey=" + apiKey);
+        };
+        short version = input.getShort();
+        if (version != data.highestSupportedVersion()) {
+            throw new IllegalArgumentException(
+                    "apiKey=" + apiKey + " has version=" + version + ", expected " + data.highestSupportedVersion());
+        }
+        data.read(new ByteBufferAccessor(input), version);
+        return data;
+    }
+}

@@ -1,0 +1,66 @@
+package io.bwbroker.node.replication;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The sender's state, which precedes every message within a group.
+ *
+ * @param leaderIndex the leader of {@code term} as the sender knows it, or -1
+ * @param leading whether the sender is that leader and has not resigned
+ * @param diskLost whether the sender is recovering from a lost disk
+ * @param electable whether the sender may become leader
+ * @param highWatermark the end of the committed log, or -1 if the sender does not know it
+ * @param recoveryOffset the offset at which the receiver has recovered from a lost disk, or 0
+ * @param records the latest known progress of each member
+ */
+record MessageHeader(
+        int term,
+        int leaderIndex,
+        boolean leading,
+        boolean diskLost,
+        boolean electable,
+        long wallClockMs,
+        long highWatermark,
+        long recoveryOffset,
+        List<Progress> records) {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int FIXED_BYTES = 6 + Integer.BYTES + 3 * Long.BYTES;
+
+    static MessageHeader readFrom(ByteBuffer input, int memberCount) {
+        byte version = input.get();
+        byte senderMemberCount = input.get();
+        if (version != FORMAT_VERSION || senderMemberCount != memberCount) {
+            throw new IllegalArgumentException("message has version=" + version + " and memberCount="
+                    + senderMemberCount + ", expected " + FORMAT_VERSION + " and " + memberCount);
+        }
+        Progress[] records = new Progress[memberCount];
+        Arrays.setAll(records, index -> Progress.readFrom(input));
+        return new MessageHeader(
+                input.getInt(),
+                input.get(),
+                input.get() != 0,
+                input.get() != 0,
+                input.get() != 0,
+                input.getLong(),
+                input.getLong(),
+                input.getLong(),
+                List.of(records));
+    }
+
+    /** Returns a buffer that holds this header and has room for {@code bodyBytes} more. */
+    ByteBuffer encode(int bodyBytes) {
+        ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + records.size() * Progress.BYTES + bodyBytes);
+        output.put(FORMAT_VERSION).put((byte) records.size());
+        records.forEach(progress -> progress.writeTo(output));
+        return output.putInt(term)
+                .put((byte) leaderIndex)
+                .put((byte) (leading ? 1 : 0))
+                .put((byte) (diskLost ? 1 : 0))
+                .put((byte) (electable ? 1 : 0))
+                .putLong(wallClockMs)
+                .putLong(highWatermark)
+                .putLong(recoveryOffset);
+    }
+}

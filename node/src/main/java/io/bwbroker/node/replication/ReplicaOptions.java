@@ -1,0 +1,99 @@
+package io.bwbroker.node.replication;
+
+import java.util.Properties;
+
+/**
+ * The timeouts and pacing of a replica. {@code docs/replication.md} lists the property of each value.
+ *
+ * @param heartbeatIntervalMs how long the leader leaves a fetch unanswered when it has no new entry
+ * @param fetchTimeoutMs how long a follower waits for the leader before it starts an election
+ * @param electionTimeoutMs the minimum duration of an undecided election; the maximum is twice as long
+ * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
+ * @param maxInFlightEntries how many entries may be appended but not yet applied
+ * @param minEntryIntervalMs the minimum time between two proposed entries
+ * @param deferredEntryDelayMs how long records that no answer waits for are held back
+ * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
+ *     replicates to every follower eagerly
+ * @param promotionDelayMs how long an eager follower may delay a commit before a lazy follower replaces it
+ * @param reportHighWatermarkEagerly whether a fetch is answered only to report a new high watermark
+ * @param progressWriteIntervalMs the minimum time between two writes of the members' progress counters
+ * @param checkpointIntervalBytes the log bytes between two store flushes; the log retains one to two intervals
+ * @param checkpointIntervalEntries the same limit in entries
+ * @param transferChunkBytes the size of one chunk of a store transfer
+ */
+public record ReplicaOptions(
+        int heartbeatIntervalMs,
+        int fetchTimeoutMs,
+        int electionTimeoutMs,
+        boolean electOnDisconnect,
+        int maxInFlightEntries,
+        int minEntryIntervalMs,
+        int deferredEntryDelayMs,
+        int lazyReplicationIntervalMs,
+        int promotionDelayMs,
+        boolean reportHighWatermarkEagerly,
+        int progressWriteIntervalMs,
+        int checkpointIntervalBytes,
+        int checkpointIntervalEntries,
+        int transferChunkBytes) {
+    public static final ReplicaOptions DEFAULT = fromProperties(new Properties());
+
+    public ReplicaOptions {
+        requireRange("heartbeatIntervalMs", heartbeatIntervalMs, 1, fetchTimeoutMs / 2);
+        requireRange("electionTimeoutMs", electionTimeoutMs, 1, 60_000);
+        requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
+        requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
+        requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
+        requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
+        requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
+        requireRange("progressWriteIntervalMs", progressWriteIntervalMs, 0, 60_000);
+        requireRange("checkpointIntervalBytes", checkpointIntervalBytes, 1, Integer.MAX_VALUE);
+        requireRange("checkpointIntervalEntries", checkpointIntervalEntries, 1, Integer.MAX_VALUE);
+        requireRange("transferChunkBytes", transferChunkBytes, 1, GroupTransport.MAX_MESSAGE_BYTES / 4);
+    }
+
+    /** Reads each value from the key {@code bwbroker.NAME}, and uses its default if the key is absent. */
+    public static ReplicaOptions fromProperties(Properties properties) {
+        return new ReplicaOptions(
+                readInteger(properties, "heartbeatIntervalMs", 180),
+                readInteger(properties, "fetchTimeoutMs", 550),
+                readInteger(properties, "electionTimeoutMs", 200),
+                readBoolean(properties, "electOnDisconnect", true),
+                readInteger(properties, "maxInFlightEntries", 1),
+                readInteger(properties, "minEntryIntervalMs", 0),
+                readInteger(properties, "deferredEntryDelayMs", 50),
+                readInteger(properties, "lazyReplicationIntervalMs", 100),
+                readInteger(properties, "promotionDelayMs", 25),
+                // Lets followers apply an entry up to one heartbeat earlier. Off because no client reads a follower and
+                // it adds a round trip per entry; turn it on if one does. See journal/replication-engine.md.
+                readBoolean(properties, "reportHighWatermarkEagerly", false),
+                readInteger(properties, "progressWriteIntervalMs", 500),
+                readInteger(properties, "checkpointIntervalBytes", 32 << 20),
+                readInteger(properties, "checkpointIntervalEntries", 50_000),
+                readInteger(properties, "transferChunkBytes", 512 << 10));
+    }
+
+    private static int readInteger(Properties properties, String name, int defaultValue) {
+        String value = properties.getProperty("bwbroker." + name);
+        try {
+            return value == null ? defaultValue : Integer.parseInt(value);
+        } catch (NumberFormatException exception) {
+            throw new IllegalArgumentException("bwbroker." + name + "=" + value + " is not an integer", exception);
+        }
+    }
+
+    private static boolean readBoolean(Properties properties, String name, boolean defaultValue) {
+        String value = properties.getProperty("bwbroker." + name, Boolean.toString(defaultValue));
+        if (!value.equals("true") && !value.equals("false")) {
+            throw new IllegalArgumentException("bwbroker." + name + "=" + value + " is neither true nor false");
+        }
+        return value.equals("true");
+    }
+
+    private static void requireRange(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "bwbroker." + name + "=" + value + " is outside [" + minimum + ", " + maximum + "]");
+        }
+    }
+}
