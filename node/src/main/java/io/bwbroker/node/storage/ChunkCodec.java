@@ -19,8 +19,11 @@ final class ChunkCodec {
     private ChunkCodec() {}
 
     static ByteString encodeRows(List<Row> rows) {
-        int rowBytes = rows.stream().mapToInt(row -> ROW_OVERHEAD_BYTES + row.getSize()).sum();
-        ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + rowBytes).putInt(0).putInt(FORMAT_VERSION);
+        int rowBytes = rows.stream()
+                .mapToInt(row -> ROW_OVERHEAD_BYTES + row.getSize())
+                .sum();
+        ByteBuffer output =
+                ByteBuffer.allocate(HEADER_BYTES + rowBytes).putInt(0).putInt(FORMAT_VERSION);
         for (Row row : rows) {
             output.putInt(row.key().length).put(row.key());
             output.putInt(row.value().length).put(row.value());

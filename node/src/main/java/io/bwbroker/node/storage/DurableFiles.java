@@ -2,7 +2,6 @@ package io.bwbroker.node.storage;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,7 +12,20 @@ import java.util.Arrays;
 
 /** File operations with explicit durability. */
 public final class DurableFiles {
+    private static final OpenOption DIRECT = getDirectOption();
+
     private DurableFiles() {}
+
+    /** The option is exported by the JDK, but javac reports a direct reference with an unsuppressible warning. */
+    private static OpenOption getDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("the JDK lacks the module jdk.unsupported", exception);
+        }
+    }
 
     /**
      * Opens {@code file} for direct I/O, or for buffered I/O if its file system has no direct I/O at the granularity of
@@ -21,7 +33,7 @@ public final class DurableFiles {
      */
     public static FileChannel openDirect(Path file, OpenOption... options) throws IOException {
         OpenOption[] directOptions = Arrays.copyOf(options, options.length + 1, OpenOption[].class);
-        directOptions[options.length] = ExtendedOpenOption.DIRECT;
+        directOptions[options.length] = DIRECT;
         try {
             return Files.getFileStore(file.getParent()).getBlockSize() <= Sectors.BLOCK_BYTES
                     ? FileChannel.open(file, directOptions)

@@ -19,12 +19,11 @@ public final class FailureLatch {
 
     /** Records {@code cause}, and returns an unchecked exception for the caller to throw. */
     public RuntimeException recordFailure(Throwable cause) {
-        RuntimeException exception =
-                switch (cause) {
-                    case RuntimeException unchecked -> unchecked;
-                    case IOException io -> new UncheckedIOException(io);
-                    default -> new IllegalStateException(cause);
-                };
+        RuntimeException exception = switch (cause) {
+            case RuntimeException unchecked -> unchecked;
+            case IOException io -> new UncheckedIOException(io);
+            default -> new IllegalStateException(cause);
+        };
         failure.compareAndSet(null, exception);
         return exception;
     }

@@ -135,7 +135,8 @@ public final class FileMetadataStore implements MetadataStore, AutoCloseable {
         if (payload.length > SLOT_BYTES / SECTOR_BYTES * PAYLOAD_BYTES) {
             throw new IllegalArgumentException("metadata of totalBytes=" + payload.length + " exceeds a slot");
         }
-        Sectors.encodeFrame(++lastFrameId, payload, 0, writeBuffer.clear().limit(Sectors.getFrameBytes(payload.length)));
+        Sectors.encodeFrame(
+                ++lastFrameId, payload, 0, writeBuffer.clear().limit(Sectors.getFrameBytes(payload.length)));
         try {
             DurableFiles.writeFully(channel, writeBuffer, (1L - currentSlot) * SLOT_BYTES);
         } catch (IOException exception) {

@@ -17,12 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The segment files, which form one contiguous range of byte positions, and the manifest that records this range.
@@ -73,8 +73,8 @@ final class SegmentDirectory implements AutoCloseable {
         for (long position = endPosition; position > startPosition; ) {
             Map.Entry<Long, Path> file = files.lowerEntry(position);
             if (file == null || Files.size(file.getValue()) < position - file.getKey()) {
-                throw new CorruptDataException(
-                        "log segment that ends at position=" + position + " is missing or short: directory=" + directory);
+                throw new CorruptDataException("log segment that ends at position=" + position
+                        + " is missing or short: directory=" + directory);
             }
             files.remove(file.getKey());
             segments.put(file.getKey(), new Segment(file.getValue(), file.getKey(), position));
@@ -133,7 +133,7 @@ final class SegmentDirectory implements AutoCloseable {
 
     /** Adds a recycled or zeroed segment durably. {@code pause} runs between the steps of zeroing. */
     void addSegment(Runnable pause) throws IOException {
-        @Nullable Path spareFile = spareFiles.poll();
+        Path spareFile = spareFiles.poll();
         long size = spareFile != null
                 ? options.maxSegmentBytes()
                 : Math.clamp(2 * getLastSegmentBytes(), options.firstSegmentBytes(), options.maxSegmentBytes());
@@ -163,7 +163,7 @@ final class SegmentDirectory implements AutoCloseable {
         }
         writeManifest(position, endPosition);
         startPosition = position;
-        for (Segment segment : segments.values()) {
+        for (Segment segment : List.copyOf(segments.values())) {
             if (segment.endPosition() > position) {
                 break;
             }

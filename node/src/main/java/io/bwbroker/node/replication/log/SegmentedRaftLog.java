@@ -269,7 +269,8 @@ public final class SegmentedRaftLog implements DurableRaftLog {
             return false;
         }
         if (snapshotId.offset() > highWatermark) {
-            throw new OffsetOutOfRangeException("snapshotId=" + snapshotId + " is above highWatermark=" + highWatermark);
+            throw new OffsetOutOfRangeException(
+                    "snapshotId=" + snapshotId + " is above highWatermark=" + highWatermark);
         }
         appendCheckpoint(checkpoint.withStart(snapshotId));
         writer.startFlush();

@@ -25,7 +25,8 @@ record SnapshotMarker(OffsetAndEpoch snapshotId, byte[] content) implements RawS
     @Override
     public UnalignedRecords slice(long position, int size) {
         int start = Math.toIntExact(position);
-        return new UnalignedMemoryRecords(ByteBuffer.wrap(content).slice(start, Math.min(size, content.length - start)));
+        return new UnalignedMemoryRecords(
+                ByteBuffer.wrap(content).slice(start, Math.min(size, content.length - start)));
     }
 
     @Override
