@@ -1,5 +1,7 @@
 package io.bwbroker.cli;
 
+import io.bwbroker.cli.audit.AuditCommand;
+import io.bwbroker.cli.bench.BenchCommand;
 import io.bwbroker.client.BrokerException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,6 +14,8 @@ import picocli.CommandLine.Command;
         description = "Reserves bandwidth end to end across independently run networks.",
         subcommands = {
             CommandLine.HelpCommand.class,
+            BenchCommand.class,
+            AuditCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -1,0 +1,53 @@
+package io.bwbroker.cli.audit;
+
+import io.bwbroker.cli.audit.OriginRecord.Route;
+import io.bwbroker.client.Directory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The union of the domains' directories. Read-only once every directory has been added. */
+final class Network {
+    private final Map<String, Directory.Link> links = new HashMap<>();
+    /** By link ID, the access links of sites included. */
+    private final Map<String, String> owners = new HashMap<>();
+
+    synchronized void addDirectory(Directory directory) {
+        for (Directory.Link link : directory.links()) {
+            links.put(link.id(), link);
+            owners.put(link.id(), link.owner());
+        }
+        directory.sites().forEach(site -> owners.put(site.id(), site.domain()));
+    }
+
+    Set<String> findOwnedLinks(Route route, String domain) {
+        return Stream.concat(Stream.of(route.source(), route.destination()), route.links().stream())
+                .filter(link -> domain.equals(owners.get(link)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether the route's links lead from its source to its destination through exactly its domains. */
+    boolean isValidRoute(Route route) {
+        String domain = owners.get(route.source());
+        List<String> crossedDomains = new ArrayList<>();
+        crossedDomains.add(domain);
+        for (String linkId : route.links()) {
+            Directory.Link link = links.get(linkId);
+            if (link != null && link.a().equals(domain)) {
+                domain = link.b();
+            } else if (link != null && link.b().equals(domain) && !link.oneWay()) {
+                domain = link.a();
+            } else {
+                return false;
+            }
+            crossedDomains.add(domain);
+        }
+        return domain != null
+                && domain.equals(owners.get(route.destination()))
+                && crossedDomains.equals(route.domains());
+    }
+}
