@@ -16,6 +16,12 @@ public interface BrokerEnvironment {
     /** Returns this node's own Unix time. */
     long getLocalTimeMs();
 
+    /** Returns the time that the broker acts on. One wrong clock does not affect it while a majority is known. */
+    default long getDomainTimeMs() {
+        OptionalLong majorityTimeMs = getMajorityTimeMs();
+        return majorityTimeMs.isPresent() ? majorityTimeMs.getAsLong() : getLocalTimeMs();
+    }
+
     /** Returns the source of routing and backoff choices. */
     RandomGenerator getRandom();
 

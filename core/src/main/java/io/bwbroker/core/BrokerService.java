@@ -1,5 +1,6 @@
 package io.bwbroker.core;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Reservation;
@@ -26,6 +27,9 @@ public interface BrokerService {
 
     /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
     void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
+
+    /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is committed. */
+    void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback);
 
     /**
      * Performs a linearizable read. {@code query} runs at once and must copy what it returns; the reply follows when

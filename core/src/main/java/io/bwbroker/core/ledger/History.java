@@ -1,5 +1,6 @@
 package io.bwbroker.core.ledger;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.store.KeyValueView;
@@ -8,6 +9,7 @@ import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Document;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import java.util.function.Predicate;
@@ -46,6 +48,15 @@ public record History(KeyValueView view) {
                 StoreKeys.createReservationEndKey(customer),
                 Reservation.parser(),
                 visitor);
+    }
+
+    /** Visits the documents whose name starts with {@code namePrefix}, in the order of their names. */
+    public void scanDocuments(String namePrefix, Predicate<Document> visitor) {
+        view.scan(
+                Table.DOCUMENT.createKey(ByteString.copyFromUtf8(namePrefix)),
+                Table.DOCUMENT.getEndKey(),
+                Document.parser(),
+                document -> document.getName().startsWith(namePrefix) && visitor.test(document));
     }
 
     private <T extends MessageLite> void scanAfter(Table table, long afterSeq, Parser<T> parser, Predicate<T> visitor) {

@@ -28,7 +28,9 @@ public final class StoreKeys {
         /** {@code LedgerEntry} by seq. */
         CREDIT('r'),
         /** {@code Segment} by serialized attempt. */
-        SEGMENT('s');
+        SEGMENT('s'),
+        /** {@code Document} by name. */
+        DOCUMENT('u');
 
         private final byte prefix;
 

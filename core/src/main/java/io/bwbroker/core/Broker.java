@@ -1,0 +1,223 @@
+package io.bwbroker.core;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.origin.Calls;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.Coordinator;
+import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StateView;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.store.MemoryStore;
+import io.bwbroker.proto.BootstrapRecord;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The broker of one node. It does no I/O and has no thread or clock of its own: every method is called on the state
+ * thread, and {@link #runTimers} after each batch of calls. An exception from any method means that an invariant is
+ * violated, and the node must stop.
+ */
+public final class Broker implements StateMachine, BrokerService, NeighbourListener {
+    private record Leadership(
+            LeaderContext context,
+            Calls calls,
+            Coordinator coordinator,
+            CustomerHandler customers,
+            OperatorHandler operators) {}
+
+    private final String domainId;
+    private final Supplier<DomainConfig> bootstrapConfig;
+    private final KeyValueStore store;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
+    private DomainState state;
+    private @Nullable Leadership leadership;
+
+    /** {@code bootstrapConfig} is called only if this node becomes the first leader of the domain. */
+    public Broker(
+            String domainId,
+            Supplier<DomainConfig> bootstrapConfig,
+            KeyValueStore store,
+            BrokerEnvironment environment,
+            BrokerOptions options) {
+        this.domainId = domainId;
+        this.bootstrapConfig = bootstrapConfig;
+        this.store = store;
+        this.environment = environment;
+        this.options = options;
+        this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigCommitted);
+    }
+
+    /** Does what is due, and returns the milliseconds until more is, or {@code Long.MAX_VALUE}. */
+    public long runTimers() {
+        return leadership == null
+                ? Long.MAX_VALUE
+                : leadership.context.scheduler().runTimers();
+    }
+
+    @Override
+    public void restore() {
+        state = new DomainState(domainId, store, environment::onConfigCommitted);
+    }
+
+    @Override
+    public void applyEntry(byte[] entry) {
+        if (leadership == null) {
+            state.applyCommittedEntry(entry);
+        } else {
+            runAsLeader(leader -> leader.context.log().commitOldestEntry());
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(int term) {
+        LeaderContext context = new LeaderContext(
+                domainId,
+                term,
+                state,
+                new LeaderLog(state, store),
+                store,
+                new Scheduler(environment::getMonotonicMs),
+                environment,
+                options);
+        if (!state.isBootstrapped()) {
+            DomainConfig config = bootstrapConfig.get();
+            ConfigValidator.validate(domainId, config);
+            context.log()
+                    .append(LogRecord.newBuilder()
+                            .setBootstrap(BootstrapRecord.newBuilder()
+                                    .setConfig(config)
+                                    .setMacKeyHigh(environment.createSecret())
+                                    .setMacKeyLow(environment.createSecret())))
+                    .markAwaited();
+        }
+        Coordinator coordinator = new Coordinator(context);
+        leadership = new Leadership(
+                context,
+                new Calls(context),
+                coordinator,
+                new CustomerHandler(context, coordinator),
+                new OperatorHandler(context));
+        runAsLeader(leader -> leader.operators.scheduleHorizonUpdate());
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        Leadership lost = leadership;
+        if (lost != null) {
+            leadership = null;
+            lost.context.log().rollBack();
+            lost.calls.failAll();
+        }
+    }
+
+    @Override
+    public Urgency getUrgency() {
+        return leadership == null ? Urgency.NONE : leadership.context.log().getUrgency();
+    }
+
+    @Override
+    public byte[] pollEntry() {
+        return Objects.requireNonNull(leadership, "not the leader")
+                .context
+                .log()
+                .pollEntry();
+    }
+
+    @Override
+    public void onNeighbourConnected(String neighbourId) {
+        runAsLeader(leader -> leader.coordinator.getParticipant().onNeighbourConnected(neighbourId));
+    }
+
+    @Override
+    public void onNeighbourDisconnected(String neighbourId) {
+        runAsLeader(leader -> leader.coordinator.getParticipant().onNeighbourDisconnected(neighbourId));
+    }
+
+    @Override
+    public void onSignal(String neighbourId, Signal signal) {
+        runAsLeader(leader -> leader.coordinator.getParticipant().onSignal(neighbourId, signal));
+    }
+
+    @Override
+    public void reserve(
+            String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
+        handleCall(callback, (leader, call) -> leader.customers.reserve(customer, requestId, request, call));
+    }
+
+    @Override
+    public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleCall(callback, (leader, call) -> leader.customers.getReservation(customer, requestId, call));
+    }
+
+    @Override
+    public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleCall(callback, (leader, call) -> leader.customers.release(customer, requestId, call));
+    }
+
+    @Override
+    public void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
+        handleCall(callback, (leader, call) -> leader.customers.quote(customer, request, call));
+    }
+
+    @Override
+    public void awaitReservationListing(String customer, Consumer<Reply<Long>> callback) {
+        handleCall(callback, (leader, call) -> leader.customers.awaitReservationListing(customer, call));
+    }
+
+    @Override
+    public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
+        handleCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+    }
+
+    @Override
+    public void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback) {
+        handleCall(callback, (leader, call) -> leader.operators.storeDocument(name, content, call));
+    }
+
+    @Override
+    public <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback) {
+        handleCall(
+                callback,
+                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(query.apply(getLocalView()))));
+    }
+
+    @Override
+    public DomainView getLocalView() {
+        return new StateView(state, environment);
+    }
+
+    private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+        if (leadership == null) {
+            callback.accept(
+                    new Reply.Failure<>(Reply.Kind.NOT_LEADER, "", "this node is not the leader of " + domainId));
+        }
+        runAsLeader(leader -> {
+            Call<T> call = leader.calls.open(callback);
+            call.runHandler(() -> handler.accept(leader, call));
+        });
+    }
+
+    private void runAsLeader(Consumer<Leadership> handler) {
+        Leadership leader = leadership;
+        if (leader != null) {
+            handler.accept(leader);
+            leader.context.scheduler().runTasks();
+        }
+    }
+}

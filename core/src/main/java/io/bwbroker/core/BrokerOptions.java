@@ -1,0 +1,35 @@
+package io.bwbroker.core;
+
+import java.util.Locale;
+import java.util.Properties;
+
+/**
+ * Settings of one node that do not affect the replicated state.
+ *
+ * @param earlyCrankback whether a refusing domain sends {@code BLOCKED} before its refusal is committed, which saves a
+ *     replication round for each route that is refused
+ * @param shedThreshold the number of undecided requests above which an origin sheds new ones, once the oldest is slow
+ */
+public record BrokerOptions(ContentionPolicy contentionPolicy, boolean earlyCrankback, int shedThreshold) {
+    public static final BrokerOptions DEFAULT = new BrokerOptions(ContentionPolicy.BACKOFF, true, 512);
+
+    /** What a domain does with a HOLD when only other holds are in its way. See journal/contention.md. */
+    public enum ContentionPolicy {
+        /** Answers {@code BUSY}; the origin retries after a randomized, growing delay. */
+        BACKOFF,
+        /** Queues it by arrival time, and lets it revoke younger holds that are not yet answered. */
+        PRIORITY
+    }
+
+    public static BrokerOptions fromProperties(Properties properties) {
+        String policy = properties.getProperty("bwbroker.contentionPolicy", DEFAULT.contentionPolicy.name());
+        return new BrokerOptions(
+                ContentionPolicy.valueOf(policy.toUpperCase(Locale.ROOT)),
+                Boolean.parseBoolean(properties.getProperty("bwbroker.earlyCrankback", "" + DEFAULT.earlyCrankback)),
+                Integer.parseInt(properties.getProperty("bwbroker.shedThreshold", "" + DEFAULT.shedThreshold)));
+    }
+
+    public BrokerOptions withContentionPolicy(ContentionPolicy policy) {
+        return new BrokerOptions(policy, earlyCrankback, shedThreshold);
+    }
+}

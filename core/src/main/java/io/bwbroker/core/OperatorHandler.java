@@ -1,0 +1,75 @@
+package io.bwbroker.core;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Document;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.MaintenanceWindow;
+
+/** Appends what is not signalling: changes of configuration, documents and the pruning horizon. */
+record OperatorHandler(LeaderContext context) {
+    private static final long HORIZON_LAG_S = 86_400;
+    private static final long HORIZON_INTERVAL_MS = 600_000;
+
+    void changeConfig(String actor, ConfigChange change, Call<DomainConfig> call) {
+        DomainConfig changed =
+                ConfigEditor.applyChange(context.domainId(), context.getConfig().getMessage(), change);
+        ConfigValidator.validate(context.domainId(), changed);
+        if (change.hasSetCapacity()) {
+            checkLoad(change.getSetCapacity().getId(), change.getSetCapacity().getCapacityMbps(), 0, Long.MAX_VALUE);
+        } else if (change.hasPutMaintenanceWindow()) {
+            MaintenanceWindow window = change.getPutMaintenanceWindow();
+            checkLoad(window.getLink(), window.getCapacityMbps(), window.getStartS(), window.getEndS());
+        }
+        context.log()
+                .append(LogRecord.newBuilder()
+                        .setConfigChange(ConfigChangeEntry.newBuilder()
+                                .setSeq(context.state().getHeader().getConfigChangeCount() + 1)
+                                .setActor(actor)
+                                .setChange(change)
+                                .setTimeMs(context.getTimeMs())))
+                .afterCommit(() -> call.succeed(changed));
+    }
+
+    void storeDocument(String name, ByteString content, Call<Boolean> call) {
+        InvalidInputException.checkRange("length of name", name.length(), 1, Limits.MAX_DETAIL_LENGTH);
+        InvalidInputException.checkRange("size of content", content.size(), 0, Limits.MAX_DOCUMENT_BYTES);
+        context.log()
+                .append(LogRecord.newBuilder()
+                        .setDocument(Document.newBuilder()
+                                .setName(name)
+                                .setContent(content)
+                                .setTimeMs(context.getTimeMs())))
+                .afterCommit(() -> call.succeed(true));
+    }
+
+    /** The horizon trails a majority of the clocks by a day, so one wrong clock drops no live reservation. */
+    void scheduleHorizonUpdate() {
+        context.scheduler().schedule(HORIZON_INTERVAL_MS, () -> {
+            long horizonS = context.environment().getMajorityTimeMs().orElse(0) / 1000 - HORIZON_LAG_S;
+            if (horizonS > context.state().getHorizonS()) {
+                context.log().append(LogRecord.newBuilder().setHorizonS(horizonS));
+            }
+            scheduleHorizonUpdate();
+        });
+    }
+
+    private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {
+        long fromS = Math.max(startS, context.getTimeMs() / 1000);
+        long peakMbps = fromS < endS
+                ? context.state().getLinks().getCalendar(linkId).getTotal().getPeak(fromS, endS)
+                : 0;
+        if (peakMbps > capacityMbps) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "capacity_mbps",
+                    capacityMbps + " is below the " + peakMbps + " Mbps that are committed or held on " + linkId);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.bwbroker.core.admission;
+
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.routing.Topology;
+import io.bwbroker.proto.Admission;
+import io.bwbroker.proto.AdmissionRule;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Terms;
+import java.math.BigInteger;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decides attempts by one version of a domain's configuration. It changes nothing. */
+public final class AdmissionControl {
+    /** The built-in rules that refuse a request on every path alike. */
+    public static final Set<String> PATH_INDEPENDENT_RULES =
+            Set.of("max_request_mbps", "max_duration_s", "denied_customers", "denied_origins", "horizon");
+
+    private static final int DEFAULT_MAX_HOLDS_PER_NEIGHBOUR = 16_384;
+    private static final BigInteger MAX_PRICE_MICROS = BigInteger.valueOf(Limits.MAX_PRICE_MICROS);
+
+    private final Terms terms;
+    private final Tariff tariff;
+    private final Set<String> deniedCustomers;
+    private final Set<String> deniedOrigins;
+    private final Topology topology;
+    private final Function<String, LinkCalendar> calendars;
+
+    public AdmissionControl(Terms terms, Topology topology, Function<String, LinkCalendar> calendars) {
+        this.terms = terms;
+        this.tariff = Tariff.parse(terms.getPricing());
+        this.deniedCustomers = Set.copyOf(terms.getAdmission().getDeniedCustomersList());
+        this.deniedOrigins = Set.copyOf(terms.getAdmission().getDeniedOriginsList());
+        this.topology = topology;
+        this.calendars = calendars;
+    }
+
+    /** {@code horizonS} is the time before which the calendars are pruned. */
+    public Verdict evaluate(LocalAttempt local, long horizonS) {
+        Attempt attempt = local.attempt();
+        Allocation.Builder allocation = Allocation.newBuilder()
+                .setReservationId(local.getReservationId())
+                .setMbps(attempt.getMbps())
+                .setStartS(attempt.getStartS())
+                .setEndS(attempt.getEndS());
+        Refusal.Builder refusal = collectOwnLinks(local, allocation);
+        if (refusal == null) {
+            refusal = checkPolicy(local, horizonS);
+        }
+        return refusal == null
+                ? checkPriceAndCapacity(local, allocation.build())
+                : new Verdict.Refused(refusal.build());
+    }
+
+    /** Returns whether one neighbour may have these unresolved holds. */
+    public boolean isWithinQuota(int holdCount, long heldMbps) {
+        Admission admission = terms.getAdmission();
+        return holdCount
+                        <= (admission.hasMaxHoldsPerNeighbour()
+                                ? admission.getMaxHoldsPerNeighbour()
+                                : DEFAULT_MAX_HOLDS_PER_NEIGHBOUR)
+                && (!admission.hasMaxHeldMbpsPerNeighbour() || heldMbps <= admission.getMaxHeldMbpsPerNeighbour());
+    }
+
+    /** Validates this domain's segment of the path, and adds the links that it owns to {@code allocation}. */
+    private Refusal.@Nullable Builder collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
+        Attempt attempt = local.attempt();
+        for (int linkIndex = local.index() - 1; linkIndex <= local.index(); linkIndex++) {
+            boolean access = linkIndex < 0 || linkIndex == attempt.getLinksCount();
+            String linkId = access
+                    ? (linkIndex < 0 ? attempt.getSource() : attempt.getDestination())
+                    : attempt.getLinks(linkIndex);
+            boolean valid = access
+                    ? local.getDomain().equals(topology.findSiteDomain(linkId))
+                    : attempt.getDomains(linkIndex + 1)
+                            .equals(topology.findNextDomain(attempt.getDomains(linkIndex), linkId));
+            if (!valid) {
+                return local.createRefusal(
+                                Refusal.Reason.NO_ROUTE,
+                                "the directory of " + local.getDomain() + " has no link " + linkId
+                                        + " at this point of the path")
+                        .setLink(linkId);
+            }
+            if (access || local.getDomain().equals(topology.findLinkOwner(linkId))) {
+                allocation.addLinks(linkId);
+            }
+        }
+        return null;
+    }
+
+    private Refusal.@Nullable Builder checkPolicy(LocalAttempt local, long horizonS) {
+        Attempt attempt = local.attempt();
+        Admission admission = terms.getAdmission();
+        long durationS = attempt.getEndS() - attempt.getStartS();
+        if (admission.hasMaxRequestMbps() && attempt.getMbps() > admission.getMaxRequestMbps()) {
+            return refuseByRule(
+                    local,
+                    "max_request_mbps",
+                    "does not admit mbps=" + attempt.getMbps() + " above " + admission.getMaxRequestMbps());
+        }
+        if (admission.hasMaxDurationS() && durationS > admission.getMaxDurationS()) {
+            return refuseByRule(
+                    local,
+                    "max_duration_s",
+                    "does not admit duration_s=" + durationS + " above " + admission.getMaxDurationS());
+        }
+        if (deniedCustomers.contains(attempt.getCustomer())) {
+            return refuseByRule(local, "denied_customers", "does not admit the customer " + attempt.getCustomer());
+        }
+        if (deniedOrigins.contains(attempt.getDomains(0))) {
+            return refuseByRule(local, "denied_origins", "does not admit the origin " + attempt.getDomains(0));
+        }
+        if (!local.isOrigin() && !isWithinQuota(1, attempt.getMbps())) {
+            return refuseByRule(
+                    local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this one request");
+        }
+        if (attempt.getStartS() < horizonS) {
+            return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");
+        }
+        for (AdmissionRule rule : admission.getRulesList()) {
+            String objection = CelRule.compile(rule).findObjection(local);
+            if (objection != null) {
+                return refuseByRule(local, rule.getName(), objection);
+            }
+        }
+        return null;
+    }
+
+    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation) {
+        long startS = allocation.getStartS();
+        long endS = allocation.getEndS();
+        boolean contended = false;
+        for (String linkId : allocation.getLinksList()) {
+            LinkCalendar calendar = calendars.apply(linkId);
+            if (calendar.getFreeMbps(startS, endS) < allocation.getMbps()) {
+                contended = true;
+                if (calendar.getUncommittedMbps(startS, endS) < allocation.getMbps()) {
+                    // The detail crosses domains, so it does not reveal the capacity or the load.
+                    String detail =
+                            "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
+                    return new Verdict.Refused(local.createRefusal(Refusal.Reason.CAPACITY, detail)
+                            .setLink(linkId)
+                            .build());
+                }
+            }
+        }
+        BigInteger usageMicros =
+                tariff.computeUsageMicros(local.getUpstreamDomain(), allocation.getMbps(), startS, endS);
+        BigInteger priceMicros =
+                usageMicros.add(BigInteger.valueOf(terms.getPricing().getSetupFeeMicros()));
+        if (priceMicros.compareTo(MAX_PRICE_MICROS) > 0) {
+            return new Verdict.Refused(
+                    refuseByRule(local, "max_price", "does not admit a price above " + MAX_PRICE_MICROS + " micros")
+                            .build());
+        }
+        Offer offer = Offer.newBuilder()
+                .setPriceMicros(priceMicros.longValueExact())
+                .setUsageMicros(usageMicros.longValueExact())
+                .addAllRefundTiers(terms.getRefundTiersList())
+                .build();
+        return new Verdict.Admissible(allocation, offer, contended);
+    }
+
+    private static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String objection) {
+        return local.createRefusal(Refusal.Reason.POLICY, "the rule " + rule + " " + objection)
+                .setRule(rule);
+    }
+}

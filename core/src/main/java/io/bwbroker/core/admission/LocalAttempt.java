@@ -1,0 +1,106 @@
+package io.bwbroker.core.admission;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Refusal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt as one domain on its path sees it.
+ *
+ * @param key the serialized attempt, which identifies it together with its path and all its parameters
+ * @param index the position of this domain in the path
+ */
+public record LocalAttempt(ByteString key, Attempt attempt, int index) {
+    private static final int MAX_ATTEMPT_BYTES = 10 << 10;
+
+    /** Returns null unless {@code key} is a well-formed attempt whose path contains {@code domainId}. */
+    public static @Nullable LocalAttempt parse(ByteString key, String domainId) {
+        if (key.size() > MAX_ATTEMPT_BYTES) {
+            return null;
+        }
+        try {
+            Attempt attempt = Attempt.parseFrom(key);
+            int index = attempt.getDomainsList().indexOf(domainId);
+            return index >= 0 && isWellFormed(attempt) ? new LocalAttempt(key, attempt, index) : null;
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
+    }
+
+    /** Parses a key that this domain has logged. */
+    public static LocalAttempt parseStored(ByteString key, String domainId) {
+        return Objects.requireNonNull(parse(key, domainId), "a stored attempt is malformed");
+    }
+
+    public boolean isOrigin() {
+        return index == 0;
+    }
+
+    public boolean isLast() {
+        return index == attempt.getDomainsCount() - 1;
+    }
+
+    public String getDomain() {
+        return attempt.getDomains(index);
+    }
+
+    /** Returns the empty string at the origin. */
+    public String getUpstreamDomain() {
+        return isOrigin() ? "" : attempt.getDomains(index - 1);
+    }
+
+    /** Returns the empty string in the last domain. */
+    public String getDownstreamDomain() {
+        return isLast() ? "" : attempt.getDomains(index + 1);
+    }
+
+    public String getReservationId() {
+        return Identifiers.createReservationId(attempt.getDomains(0), attempt.getCustomer(), attempt.getRequestId());
+    }
+
+    public String getAttemptId() {
+        return formatAttemptId(attempt.getDomains(0), attempt.getTerm(), attempt.getSequence());
+    }
+
+    public static String formatAttemptId(String origin, int term, long sequence) {
+        return origin + '/' + term + '/' + sequence;
+    }
+
+    /** Returns a refusal by this domain, to which the caller may add a link or a rule. */
+    public Refusal.Builder createRefusal(Refusal.Reason reason, String detail) {
+        return Refusal.newBuilder().setReason(reason).setDomain(getDomain()).setDetail(detail);
+    }
+
+    private static boolean isWellFormed(Attempt attempt) {
+        int domainCount = attempt.getDomainsCount();
+        if (domainCount > Limits.MAX_PATH_DOMAINS || attempt.getLinksCount() != domainCount - 1) {
+            return false;
+        }
+        for (int i = 0; i < domainCount; i++) {
+            String domain = attempt.getDomains(i);
+            if (!Identifiers.isValidName(domain)
+                    || attempt.getDomainsList().indexOf(domain) != i
+                    || (i > 0 && !Identifiers.isValidName(attempt.getLinks(i - 1)))) {
+                return false;
+            }
+        }
+        return Identifiers.isValidName(attempt.getCustomer())
+                && Identifiers.isValidRequestId(attempt.getRequestId())
+                && Identifiers.isValidName(attempt.getSource())
+                && Identifiers.isValidName(attempt.getDestination())
+                && !attempt.getSource().equals(attempt.getDestination())
+                && attempt.getMbps() > 0
+                && attempt.getMbps() <= Limits.MAX_MBPS
+                && attempt.getArrivalMs() >= 0
+                && attempt.getArrivalMs() / 1000 <= Limits.MAX_TIME_S
+                && attempt.getStartS() >= 0
+                && attempt.getStartS() < attempt.getEndS()
+                && attempt.getEndS() <= Limits.MAX_TIME_S
+                && attempt.getEndS() - attempt.getStartS() <= Limits.MAX_DURATION_S;
+    }
+}

@@ -1,0 +1,59 @@
+package io.bwbroker.core.calendar;
+
+import io.bwbroker.proto.MaintenanceWindow;
+import java.util.List;
+
+/** The capacity and the load of one link. */
+public final class LinkCalendar {
+    private final Calendar committed = new Calendar();
+    private final Calendar total = new Calendar();
+    private long capacityMbps;
+    private List<MaintenanceWindow> maintenanceWindows = List.of();
+
+    public void setCapacity(long newCapacityMbps, List<MaintenanceWindow> newMaintenanceWindows) {
+        capacityMbps = newCapacityMbps;
+        maintenanceWindows = newMaintenanceWindows;
+    }
+
+    public long getCapacityMbps() {
+        return capacityMbps;
+    }
+
+    /** Returns the load of committed reservations. */
+    public Calendar getCommitted() {
+        return committed;
+    }
+
+    /** Returns the load of committed reservations plus holds. */
+    public Calendar getTotal() {
+        return total;
+    }
+
+    /** Returns the least capacity that committed reservations leave in the interval. */
+    public long getUncommittedMbps(long startS, long endS) {
+        return getRemainingMbps(committed, startS, endS);
+    }
+
+    /** Returns the least capacity that committed reservations and holds leave in the interval. */
+    public long getFreeMbps(long startS, long endS) {
+        return getRemainingMbps(total, startS, endS);
+    }
+
+    public void prune(long horizonS) {
+        committed.prune(horizonS);
+        total.prune(horizonS);
+    }
+
+    private long getRemainingMbps(Calendar load, long startS, long endS) {
+        long remainingMbps = capacityMbps - load.getPeak(startS, endS);
+        for (MaintenanceWindow window : maintenanceWindows) {
+            long overlapStartS = Math.max(startS, window.getStartS());
+            long overlapEndS = Math.min(endS, window.getEndS());
+            if (overlapStartS < overlapEndS) {
+                remainingMbps =
+                        Math.min(remainingMbps, window.getCapacityMbps() - load.getPeak(overlapStartS, overlapEndS));
+            }
+        }
+        return remainingMbps;
+    }
+}

@@ -1,0 +1,158 @@
+package io.bwbroker.core.config;
+
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Reply;
+import io.bwbroker.proto.AddLink;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Applies a change to a configuration. Replay depends on it, so the result for a given change must never differ. */
+public final class ConfigEditor {
+    private ConfigEditor() {}
+
+    /** Throws {@link InvalidInputException} if the change does not apply. The result is not validated. */
+    public static DomainConfig applyChange(String domainId, DomainConfig config, ConfigChange change) {
+        DomainConfig.Builder result = config.toBuilder();
+        Directory.Builder directory = config.getDirectory().toBuilder();
+        int ownIndex = findOwnDescriptorIndex(domainId, config.getDirectory());
+        DomainDescriptor.Builder own = directory.getDomains(ownIndex).toBuilder();
+        switch (change.getChangeCase()) {
+            case SET_TERMS -> result.setTerms(change.getSetTerms());
+            case SET_CAPACITY ->
+                result.setCapacities(
+                        getIndex(
+                                "link",
+                                config.getCapacitiesList(),
+                                LinkCapacity::getId,
+                                change.getSetCapacity().getId()),
+                        change.getSetCapacity());
+            case PUT_MAINTENANCE_WINDOW ->
+                result.clearMaintenanceWindows()
+                        .addAllMaintenanceWindows(putElement(
+                                config.getMaintenanceWindowsList(),
+                                MaintenanceWindow::getId,
+                                change.getPutMaintenanceWindow()));
+            case REMOVE_MAINTENANCE_WINDOW ->
+                result.removeMaintenanceWindows(getIndex(
+                        "maintenance window",
+                        config.getMaintenanceWindowsList(),
+                        MaintenanceWindow::getId,
+                        change.getRemoveMaintenanceWindow()));
+            case ADD_CREDENTIAL -> {
+                checkAbsent(
+                        "token",
+                        config.getCredentialsList(),
+                        Credential::getId,
+                        change.getAddCredential().getId());
+                result.addCredentials(change.getAddCredential());
+            }
+            case REVOKE_CREDENTIAL -> {
+                result.removeCredentials(getIndex(
+                        "token", config.getCredentialsList(), Credential::getId, change.getRevokeCredential()));
+                if (result.getCredentialsList().stream()
+                        .noneMatch(credential -> credential.getCustomer().isEmpty())) {
+                    throw new InvalidInputException(
+                            Reply.Kind.CONFLICT, "id", "the last operator token cannot be revoked");
+                }
+            }
+            case PUT_DESCRIPTOR -> {
+                if (change.getPutDescriptor().getId().equals(domainId)) {
+                    throw new InvalidInputException("id", "a domain cannot import a descriptor of itself");
+                }
+                directory
+                        .clearDomains()
+                        .addAllDomains(putElement(
+                                config.getDirectory().getDomainsList(),
+                                DomainDescriptor::getId,
+                                change.getPutDescriptor()));
+            }
+            case ADD_LINK -> {
+                AddLink addition = change.getAddLink();
+                LinkCapacity capacity = LinkCapacity.newBuilder()
+                        .setId(addition.getLink().getId())
+                        .setCapacityMbps(addition.getCapacityMbps())
+                        .build();
+                if (addCapacity(result, capacity, own.getLinksList().contains(addition.getLink()))) {
+                    own.addLinks(addition.getLink());
+                }
+            }
+            case ADD_SITE -> {
+                if (addCapacity(
+                        result,
+                        change.getAddSite(),
+                        own.getSitesList().contains(change.getAddSite().getId()))) {
+                    own.addSites(change.getAddSite().getId());
+                }
+            }
+            case SET_NODE_ADDRESS ->
+                own.setNodes(
+                        getIndex(
+                                "node",
+                                own.getNodesList(),
+                                NodeAddress::getId,
+                                change.getSetNodeAddress().getId()),
+                        change.getSetNodeAddress());
+            case SET_CA_CERTIFICATES ->
+                own.clearCaCertificates()
+                        .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
+            case CHANGE_NOT_SET -> throw new InvalidInputException("change", "is missing");
+        }
+        return result.setDirectory(directory.setDomains(ownIndex, own)).build();
+    }
+
+    static int findOwnDescriptorIndex(String domainId, Directory directory) {
+        int index = findIndex(directory.getDomainsList(), DomainDescriptor::getId, domainId);
+        if (index < 0) {
+            throw new InvalidInputException("directory", "has no descriptor of the domain " + domainId);
+        }
+        return index;
+    }
+
+    /** Returns false if the change repeats an earlier one, which a retry does. */
+    private static boolean addCapacity(DomainConfig.Builder config, LinkCapacity capacity, boolean published) {
+        if (published && config.getCapacitiesList().contains(capacity)) {
+            return false;
+        }
+        checkAbsent("link or site", config.getCapacitiesList(), LinkCapacity::getId, capacity.getId());
+        config.addCapacities(capacity);
+        return true;
+    }
+
+    private static <T> List<T> putElement(List<T> elements, Function<T, String> getId, T element) {
+        List<T> result = new ArrayList<>(elements);
+        int index = findIndex(elements, getId, getId.apply(element));
+        if (index < 0) {
+            result.add(element);
+        } else {
+            result.set(index, element);
+        }
+        return result;
+    }
+
+    private static <T> void checkAbsent(String noun, List<T> elements, Function<T, String> getId, String id) {
+        if (findIndex(elements, getId, id) >= 0) {
+            throw new InvalidInputException(Reply.Kind.CONFLICT, "id", "this domain already has a " + noun + " " + id);
+        }
+    }
+
+    private static <T> int getIndex(String noun, List<T> elements, Function<T, String> getId, String id) {
+        int index = findIndex(elements, getId, id);
+        if (index < 0) {
+            throw new InvalidInputException(Reply.Kind.NOT_FOUND, "id", "this domain has no " + noun + " " + id);
+        }
+        return index;
+    }
+
+    private static <T> int findIndex(List<T> elements, Function<T, String> getId, String id) {
+        return elements.stream().map(getId).toList().indexOf(id);
+    }
+}

@@ -1,0 +1,112 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Reply;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
+public final class Calls {
+    private static final long TIMEOUT_MS = 5000;
+    /** After {@link Call#onTimeout} has run, the time for the barrier that its answer waits for. */
+    private static final long BARRIER_TIMEOUT_MS = 1000;
+
+    /** One waiting call. All answers but the first are ignored. */
+    public final class Call<T> {
+        private final Consumer<Reply<T>> callback;
+        private final long startMs = context.getNowMs();
+        private @Nullable Runnable timeoutAction;
+
+        private Call(Consumer<Reply<T>> callback) {
+            this.callback = callback;
+        }
+
+        public void complete(Reply<T> reply) {
+            if (openCalls.remove(this)) {
+                callback.accept(reply);
+            }
+        }
+
+        public void succeed(T value) {
+            complete(new Reply.Success<>(value));
+        }
+
+        public void fail(Reply.Kind kind, String detail) {
+            complete(new Reply.Failure<>(kind, "", detail));
+        }
+
+        /** Answers once the state that the reply was derived from is committed and known to have been current. */
+        public void completeAfterBarrier(Reply<T> reply) {
+            context.log().getOpenEntry().afterCommit(() -> complete(reply));
+        }
+
+        /** Runs {@code handler}, and answers with the {@link InvalidInputException} that it may throw. */
+        public void runHandler(Runnable handler) {
+            try {
+                handler.run();
+            } catch (InvalidInputException e) {
+                completeAfterBarrier(e.toReply());
+            }
+        }
+
+        /** Replaces the default answer to a timeout, which is {@code UNAVAILABLE}. */
+        void onTimeout(Runnable action) {
+            timeoutAction = action;
+        }
+
+        boolean isOpen() {
+            return openCalls.contains(this);
+        }
+
+        private void checkTimeout(long nowMs) {
+            Runnable action = timeoutAction;
+            if (action == null || nowMs - startMs >= TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
+                fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
+            } else {
+                timeoutAction = () -> {};
+                action.run();
+            }
+        }
+    }
+
+    private final LeaderContext context;
+    /** Oldest first. */
+    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
+
+    private final Scheduler.PeriodicCheck timeoutCheck;
+
+    public Calls(LeaderContext context) {
+        this.context = context;
+        this.timeoutCheck = context.scheduler().createPeriodicCheck(this::checkTimeouts);
+    }
+
+    public <T> Call<T> open(Consumer<Reply<T>> callback) {
+        Call<T> call = new Call<>(callback);
+        openCalls.add(call);
+        timeoutCheck.ensureScheduled();
+        return call;
+    }
+
+    public void failAll() {
+        List.copyOf(openCalls).forEach(call -> call.fail(Reply.Kind.NOT_LEADER, "the leader changed; repeat the call"));
+    }
+
+    private boolean checkTimeouts() {
+        long nowMs = context.getNowMs();
+        List<Call<?>> expiredCalls = new ArrayList<>();
+        for (Call<?> call : openCalls) {
+            if (nowMs - call.startMs < TIMEOUT_MS) {
+                break;
+            }
+            expiredCalls.add(call);
+        }
+        expiredCalls.forEach(call -> call.checkTimeout(nowMs));
+        return !openCalls.isEmpty();
+    }
+}

@@ -1,0 +1,83 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+
+/** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
+final class Completion extends Operation {
+    private static final long MAX_RESEND_INTERVAL_MS = 1000;
+
+    private final Coordinator coordinator;
+    private final Reservation reservation;
+    private final LocalAttempt local;
+    private final boolean inherited;
+    private final long startMs;
+    private long lastSendMs;
+
+    /** {@code inherited} means that an earlier leader began it, and may have told the client that it is complete. */
+    Completion(
+            Coordinator coordinator,
+            ByteString reservationKey,
+            Reservation reservation,
+            LocalAttempt local,
+            boolean inherited) {
+        super(reservationKey);
+        this.coordinator = coordinator;
+        this.reservation = reservation;
+        this.local = local;
+        this.inherited = inherited;
+        this.startMs = coordinator.getContext().getNowMs();
+        this.lastSendMs = startMs;
+        coordinator.registerAttempt(local, this);
+    }
+
+    /** Returns whether the reservation must not be reported as pending. */
+    boolean mayBeConfirmed() {
+        return inherited && reservation.getPhase() == Reservation.Phase.COMMITTING;
+    }
+
+    String getCustomer() {
+        return reservation.getCustomer();
+    }
+
+    void send() {
+        lastSendMs = coordinator.getContext().getNowMs();
+        if (reservation.getPhase() == Reservation.Phase.COMMITTING) {
+            coordinator.getParticipant().resendCommit(local);
+        } else {
+            coordinator.getParticipant().release(local, reservation);
+        }
+    }
+
+    @Override
+    void onSignal(Signal signal) {
+        boolean committing = reservation.getPhase() == Reservation.Phase.COMMITTING;
+        if (signal.getType() != (committing ? Signal.Type.COMMITTED : Signal.Type.RELEASED)) {
+            return;
+        }
+        coordinator.unregisterAttempt(local);
+        coordinator.removeOperation(this);
+        PendingEntry entry =
+                coordinator.getContext().log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
+        if (committing) {
+            // Every domain has durably committed, so the answer need not wait for this record.
+            notifyListeners(reservation.toBuilder()
+                    .setPhase(Reservation.Phase.CONFIRMED)
+                    .build());
+        } else {
+            entry.afterCommit(() -> notifyListeners(
+                    reservation.toBuilder().setPhase(Reservation.Phase.RELEASED).build()));
+        }
+    }
+
+    @Override
+    void checkProgress(long nowMs) {
+        if (nowMs - lastSendMs >= Math.clamp((nowMs - startMs) / 4, Setup.RESEND_INTERVAL_MS, MAX_RESEND_INTERVAL_MS)) {
+            send();
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.signalling.OriginListener;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
+public final class Coordinator implements OriginListener {
+    private static final int MAX_NEGOTIATIONS = 4096;
+    private static final long SLOW_NEGOTIATION_MS = 250;
+    private static final long FULL_LINK_MEMORY_MS = 5000;
+
+    private final LeaderContext context;
+    private final Participant participant;
+    private final Scheduler.PeriodicCheck progressCheck;
+    private final Map<ByteString, Operation> operationsByReservation = new LinkedHashMap<>();
+    private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
+    /** Oldest first. One that has met an unreachable domain is slow without being a sign of overload. */
+    private final LinkedHashSet<Negotiation> unblockedNegotiations = new LinkedHashSet<>();
+    /** When each link was last reported full. It only breaks ties between equal routes. */
+    private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
+
+    private int negotiationCount;
+    private long attemptCount;
+
+    /** Resumes what earlier leaders left open. */
+    public Coordinator(LeaderContext context) {
+        this.context = context;
+        this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
+        this.participant = new Participant(context, this);
+        context.scheduler()
+                .enqueue(
+                        () -> List.copyOf(context.state().getOpenReservations()).forEach(this::resume));
+    }
+
+    public Participant getParticipant() {
+        return participant;
+    }
+
+    @Override
+    public void onUpstreamSignal(Signal signal) {
+        Operation operation = operationsByAttempt.get(signal.getAttempt());
+        if (operation != null) {
+            operation.onSignal(signal);
+        }
+    }
+
+    LeaderContext getContext() {
+        return context;
+    }
+
+    @Nullable
+    Operation findOperation(ByteString reservationKey) {
+        return operationsByReservation.get(reservationKey);
+    }
+
+    /** Returns the completion of a reservation of {@code customer} that an earlier leader may have confirmed. */
+    @Nullable
+    Operation findUncertainCompletion(String customer) {
+        return operationsByReservation.values().stream()
+                .filter(operation -> operation instanceof Completion completion
+                        && completion.mayBeConfirmed()
+                        && completion.getCustomer().equals(customer))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether new requests are to be shed. A large burst that is answered quickly is not an overload. */
+    boolean isOverloaded() {
+        return negotiationCount >= MAX_NEGOTIATIONS
+                || (unblockedNegotiations.size() >= context.options().shedThreshold()
+                        && context.getNowMs() - unblockedNegotiations.getFirst().getStartMs() >= SLOW_NEGOTIATION_MS);
+    }
+
+    void startNegotiation(Negotiation negotiation) {
+        negotiationCount++;
+        unblockedNegotiations.add(negotiation);
+        addOperation(negotiation);
+        negotiation.start();
+    }
+
+    void markBlocked(Negotiation negotiation) {
+        unblockedNegotiations.remove(negotiation);
+    }
+
+    /** Appends the decision for {@code setup} and hands its calls to the commit phase. */
+    void decide(Setup setup, LocalAttempt local, List<Offer> offers, Reservation committing) {
+        removeOperation(setup);
+        Completion completion = new Completion(this, setup.reservationKey, committing, local, false);
+        setup.moveListenersTo(completion);
+        addOperation(completion);
+        participant.decide(local, offers, committing);
+    }
+
+    /** {@code reservation} is {@code COMMITTING} or {@code RELEASING}. */
+    Completion startCompletion(ByteString reservationKey, Reservation reservation, boolean inherited) {
+        Completion completion = new Completion(
+                this,
+                reservationKey,
+                reservation,
+                LocalAttempt.parseStored(reservation.getAttempt(), context.domainId()),
+                inherited);
+        addOperation(completion);
+        completion.send();
+        return completion;
+    }
+
+    /** {@code byOrigin} adds the origin's own decision record. */
+    PendingEntry appendRefusal(Reservation refused, boolean byOrigin) {
+        LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
+        if (byOrigin) {
+            String reservationId =
+                    Identifiers.createReservationId(context.domainId(), refused.getCustomer(), refused.getRequestId());
+            String attemptId = LocalAttempt.formatAttemptId(context.domainId(), context.term(), takeSequence());
+            record.setDecision(DecisionRecord.newBuilder()
+                    .setDecision(context.createDecision(reservationId, attemptId, refused.getRefusal())));
+            context.environment()
+                    .logEvent("refused", reservationId, refused.getRefusal().getDetail());
+        }
+        return context.log().append(record);
+    }
+
+    void removeOperation(Operation operation) {
+        operationsByReservation.remove(operation.reservationKey);
+        if (operation instanceof Negotiation) {
+            negotiationCount--;
+            unblockedNegotiations.remove(operation);
+        }
+    }
+
+    long takeSequence() {
+        return ++attemptCount;
+    }
+
+    void registerAttempt(LocalAttempt local, Operation operation) {
+        operationsByAttempt.put(local.key(), operation);
+    }
+
+    void unregisterAttempt(LocalAttempt local) {
+        operationsByAttempt.remove(local.key());
+    }
+
+    void noteRefusal(Refusal refusal) {
+        if (refusal.getReason() == Refusal.Reason.CAPACITY) {
+            fullLinkTimesMs.put(refusal.getLink(), context.getNowMs());
+        }
+    }
+
+    boolean avoidsFullLinks(Route route) {
+        for (String linkId : route.links()) {
+            Long timeMs = fullLinkTimesMs.get(linkId);
+            if (timeMs != null && context.getNowMs() - timeMs < FULL_LINK_MEMORY_MS) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addOperation(Operation operation) {
+        operationsByReservation.put(operation.reservationKey, operation);
+        progressCheck.ensureScheduled();
+    }
+
+    private void resume(Reservation reservation) {
+        ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+        if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
+            startCompletion(key, reservation, true);
+            return;
+        }
+        try {
+            startNegotiation(
+                    new Setup(this, key, reservation, new RequestResolver(context).createRouteSearch(reservation)));
+        } catch (InvalidInputException e) {
+            // The directory has changed since the request was accepted.
+            appendRefusal(
+                    reservation.toBuilder()
+                            .setPhase(Reservation.Phase.REFUSED)
+                            .addHops(Hop.newBuilder().setDomain(context.domainId()))
+                            .setRefusal(Refusal.newBuilder()
+                                    .setReason(Refusal.Reason.NO_ROUTE)
+                                    .setDomain(context.domainId())
+                                    .setDetail(String.valueOf(e.getMessage())))
+                            .build(),
+                    true);
+        }
+    }
+
+    private boolean checkProgress() {
+        long nowMs = context.getNowMs();
+        for (Operation operation : List.copyOf(operationsByReservation.values())) {
+            operation.checkProgress(nowMs);
+        }
+        return !operationsByReservation.isEmpty();
+    }
+}

@@ -1,0 +1,177 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Negotiates one undecided request. After contention it probes its whole path, and holds again only when its backoff
+ * has passed and a probe has found no holds in the way. The probe ends a request that no longer fits, which would
+ * otherwise keep taking turns on the last capacity with those that do.
+ */
+final class Setup extends Negotiation {
+    private static final long MIN_BACKOFF_WINDOW_MS = 8;
+    private static final long MAX_BACKOFF_WINDOW_MS = 500;
+    private static final long PROBE_INTERVAL_MS = 20;
+    private static final long MIN_OVERLOAD_BACKOFF_MS = 50;
+
+    /** The attempt that may hold capacity. Once it is aborted it is never decided. */
+    private @Nullable LocalAttempt holdAttempt;
+
+    private @Nullable LocalAttempt probeAttempt;
+    private long holdStartMs;
+    private long lastSendMs;
+    private long backoffEndMs;
+    private int contentionCount;
+
+    Setup(Coordinator coordinator, ByteString reservationKey, Reservation reservation, RouteSearch search) {
+        super(coordinator, reservationKey, reservation, search);
+    }
+
+    @Override
+    void tryRoute(boolean doubtful) {
+        backoffEndMs = 0;
+        if (doubtful) {
+            sendProbe();
+        } else {
+            startHold();
+        }
+    }
+
+    @Override
+    void abandonRoute() {
+        abortHold();
+        forgetProbe();
+    }
+
+    @Override
+    void resendIfSilent(long nowMs) {
+        if (nowMs - lastSendMs >= RESEND_INTERVAL_MS) {
+            if (holdAttempt != null) {
+                send(holdAttempt, Signal.Type.HOLD);
+            }
+            if (probeAttempt != null) {
+                send(probeAttempt, Signal.Type.PROBE);
+            }
+        }
+    }
+
+    @Override
+    void onSignal(Signal signal) {
+        boolean forHold = holdAttempt != null && holdAttempt.key().equals(signal.getAttempt());
+        switch (signal.getType()) {
+            case HELD -> onHeld(signal.getOffersList());
+            case BLOCKED -> onRefusal(signal.getRefusal(), false);
+            case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
+            case UNREACHABLE -> onUnreachable(signal.getRefusal());
+            case CLEAR -> onProbeAnswer(true);
+            case BUSY -> {
+                if (forHold) {
+                    backOff(0);
+                    sendProbe();
+                } else {
+                    onProbeAnswer(false);
+                }
+            }
+            case OVERLOADED -> {
+                backOff(MIN_OVERLOAD_BACKOFF_MS);
+                forgetProbe();
+                setTimer(backoffEndMs - context.getNowMs(), this::startHold);
+            }
+            case QUEUED -> {
+                if (probeAttempt == null) {
+                    sendProbe();
+                }
+            }
+            default -> {}
+        }
+    }
+
+    @Override
+    void finishRefused(Reservation refused, boolean byOrigin) {
+        coordinator.removeOperation(this);
+        // Rule 7: the refusal is committed before the client sees it.
+        coordinator.appendRefusal(refused, byOrigin).afterCommit(() -> notifyListeners(refused));
+    }
+
+    private void onHeld(List<Offer> offers) {
+        LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
+        Reservation.Builder accepted = acceptOffers(offers);
+        if (accepted != null) {
+            cancelTimer();
+            forgetProbe();
+            coordinator.decide(
+                    this,
+                    decided,
+                    offers,
+                    accepted.setPhase(Reservation.Phase.COMMITTING)
+                            .setAttempt(decided.key())
+                            .build());
+        }
+    }
+
+    private void onProbeAnswer(boolean clear) {
+        markReachable();
+        long remainingMs = backoffEndMs - context.getNowMs();
+        if (holdAttempt != null || !clear || remainingMs > PROBE_INTERVAL_MS) {
+            setTimer(PROBE_INTERVAL_MS, this::sendProbe);
+        } else {
+            setTimer(Math.max(0, remainingMs), this::startHold);
+        }
+    }
+
+    /** The window starts at the time that the failed attempt took, which grows with the length of the path. */
+    private void backOff(long minimumMs) {
+        markReachable();
+        cancelTimer();
+        abortHold();
+        contentionCount++;
+        long nowMs = context.getNowMs();
+        boolean priority = context.options().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
+        long windowMs =
+                Math.max(MIN_BACKOFF_WINDOW_MS, nowMs - holdStartMs) << (priority ? 0 : Math.min(contentionCount, 8));
+        backoffEndMs = nowMs
+                + minimumMs
+                + context.environment().getRandom().nextLong(Math.min(windowMs, MAX_BACKOFF_WINDOW_MS));
+    }
+
+    private void startHold() {
+        forgetProbe();
+        holdStartMs = context.getNowMs();
+        holdAttempt = createAttempt();
+        send(holdAttempt, Signal.Type.HOLD);
+    }
+
+    private void abortHold() {
+        if (holdAttempt != null) {
+            coordinator.unregisterAttempt(holdAttempt);
+            coordinator.getParticipant().sendFromOrigin(holdAttempt, Signal.Type.ABORT);
+            holdAttempt = null;
+        }
+    }
+
+    private void sendProbe() {
+        if (probeAttempt == null) {
+            probeAttempt = createAttempt();
+        }
+        send(probeAttempt, Signal.Type.PROBE);
+    }
+
+    private void forgetProbe() {
+        if (probeAttempt != null) {
+            coordinator.unregisterAttempt(probeAttempt);
+            probeAttempt = null;
+        }
+    }
+
+    private void send(LocalAttempt local, Signal.Type type) {
+        lastSendMs = context.getNowMs();
+        coordinator.getParticipant().sendFromOrigin(local, type);
+    }
+}

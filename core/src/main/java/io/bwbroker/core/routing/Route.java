@@ -1,0 +1,11 @@
+package io.bwbroker.core.routing;
+
+import java.util.List;
+
+/** A loop-free chain of domains, in which {@code links.get(i)} leads from domain {@code i} to domain {@code i + 1}. */
+public record Route(List<String> domains, List<String> links) {
+    /** Returns the domains between the first and the last. */
+    public List<String> getTransitDomains() {
+        return domains.size() <= 2 ? List.of() : domains.subList(1, domains.size() - 1);
+    }
+}

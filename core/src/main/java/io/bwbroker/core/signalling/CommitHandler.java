@@ -1,0 +1,128 @@
+package io.bwbroker.core.signalling;
+
+import static io.bwbroker.core.signalling.SignalSender.createSignal;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The second phase in one domain, and the release that may follow it. */
+record CommitHandler(
+        LeaderContext context, Map<ByteString, Participation> participations, SignalSender sender, OfferSigner signer) {
+    /** {@code offers} starts with this domain's own. */
+    void onCommit(LocalAttempt local, List<Offer> offers) {
+        Participation participation = participations.get(local.key());
+        if (participation != null && participation.isHolding()) {
+            if (offers.getFirst().getMac() != signer.computeMac(participation.hold, offers.subList(1, offers.size()))) {
+                context.environment().logEvent("signal_rejected", local.getReservationId(), "COMMIT with a wrong MAC");
+                return;
+            }
+            appendCommit(participation, offers, LogRecord.newBuilder());
+        }
+        forwardCommit(local);
+    }
+
+    /** Adds the commit to {@code record}. The price is that of the hold, whatever {@code offers} says of it. */
+    void appendCommit(Participation participation, List<Offer> offers, LogRecord.Builder record) {
+        participation.downstreamOffers = offers.subList(1, offers.size());
+        participation.revocable = false;
+        participation.lastActivityMs = context.getNowMs();
+        participation.entry = context.log()
+                .append(record.setCommit(CommitRecord.newBuilder()
+                        .setHoldSeq(participation.hold.getDecision().getSeq())
+                        .addAllDownstreamOffers(participation.downstreamOffers)
+                        .setTimeMs(context.getTimeMs())));
+        participation.entry.markAwaited();
+    }
+
+    /** Sends COMMIT downstream, or acknowledges if the path ends here. Returns false if the attempt is not committed. */
+    boolean forwardCommit(LocalAttempt local) {
+        Participation participation = findCommitted(local);
+        if (participation == null) {
+            return false;
+        }
+        if (local.isLast()) {
+            onCommitted(local);
+            return true;
+        }
+        Signal.Builder commit = createSignal(Signal.Type.COMMIT, local)
+                .addAllOffers(Objects.requireNonNull(participation.downstreamOffers));
+        if (local.isOrigin()) {
+            // The origin's record is the decision only once it is committed.
+            participation.entry.afterCommit(() -> sender.sendDownstream(local, commit));
+        } else {
+            sender.sendDownstream(local, commit);
+        }
+        return true;
+    }
+
+    /** Rule 3: relayed only with this domain's own committed record. */
+    void onCommitted(LocalAttempt local) {
+        Participation participation = findCommitted(local);
+        if (participation != null) {
+            participations.remove(local.key());
+            participation.entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
+        }
+    }
+
+    /** At the origin, {@code record} carries the new value of the reservation. */
+    void onRelease(LocalAttempt local, long releasedAtS, LogRecord.Builder record) {
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null || !segment.hasHold()) {
+            return;
+        }
+        if (!segment.hasReleasedAtS()) {
+            segment = segment.toBuilder().setReleasedAtS(releasedAtS).build();
+            LedgerEntry credit = Billing.createCredit(
+                    context.state().getHeader().getCreditCount() + 1, segment, context.getTimeMs());
+            context.log()
+                    .append(record.setRelease(
+                            ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit)))
+                    .markAwaited();
+        }
+        Signal.Builder release = createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS());
+        if (local.isLast()) {
+            onReleased(local);
+        } else if (local.isOrigin()) {
+            context.log().afterAppendedRecords(() -> sender.sendDownstream(local, release));
+        } else {
+            sender.sendDownstream(local, release);
+        }
+    }
+
+    void onReleased(LocalAttempt local) {
+        Segment segment = context.log().findSegment(local.key());
+        if (segment != null && segment.hasReleasedAtS()) {
+            context.log().afterAppendedRecords(() -> sender.sendUpstream(local, Signal.Type.RELEASED));
+        }
+    }
+
+    /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */
+    private @Nullable Participation findCommitted(LocalAttempt local) {
+        Participation participation = participations.get(local.key());
+        if (participation != null) {
+            return participation.isHolding() ? null : participation;
+        }
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null || !segment.hasHold()) {
+            return null;
+        }
+        participation =
+                new Participation(local, segment.getHold(), context.log().getOpenEntry(), context.getNowMs());
+        participation.downstreamOffers = segment.getDownstreamOffersList();
+        participations.put(local.key(), participation);
+        return participation;
+    }
+}

@@ -1,0 +1,82 @@
+package io.bwbroker.core.signalling;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.LinkTable;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The HOLDs that wait for other holds under the priority policy. Every domain orders requests alike, and a request
+ * waits only for older ones and for holds that need nothing further downstream, so there is no cycle of waiting.
+ */
+final class ContentionQueue {
+    /** Bounds the wait behind holds that were inherited or have stalled. */
+    static final long MAX_WAIT_MS = 500;
+
+    private static final int MAX_SIZE = 2048;
+    private static final Comparator<Attempt> OLDEST_FIRST = Comparator.comparingLong(Attempt::getArrivalMs)
+            .thenComparing(attempt -> attempt.getDomains(0))
+            .thenComparing(Attempt::getCustomer)
+            .thenComparing(Attempt::getRequestId);
+
+    record Waiter(LocalAttempt local, long enqueuedMs) {}
+
+    private final Map<ByteString, Waiter> waiters = new LinkedHashMap<>();
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    boolean contains(LocalAttempt local) {
+        return waiters.containsKey(local.key());
+    }
+
+    /** Returns false if the queue is full. */
+    boolean add(LocalAttempt local, long nowMs) {
+        return waiters.size() < MAX_SIZE && waiters.put(local.key(), new Waiter(local, nowMs)) == null;
+    }
+
+    void remove(LocalAttempt local) {
+        waiters.remove(local.key());
+    }
+
+    List<Waiter> listOldestFirst() {
+        return waiters.values().stream()
+                .sorted(Comparator.comparing(waiter -> waiter.local.attempt(), OLDEST_FIRST))
+                .toList();
+    }
+
+    /** Returns the youngest revocable holds whose removal makes room for {@code allocation}, or none if too few do. */
+    static List<Participation> selectVictims(
+            LocalAttempt local, Allocation allocation, Collection<Participation> participations, LinkTable links) {
+        List<Participation> candidates = participations.stream()
+                .filter(other -> other.revocable
+                        && overlaps(allocation, other.hold.getAllocation())
+                        && OLDEST_FIRST.compare(local.attempt(), other.local.attempt()) < 0)
+                .sorted(Comparator.comparing(other -> other.local.attempt(), OLDEST_FIRST.reversed()))
+                .toList();
+        List<Allocation> allocations =
+                candidates.stream().map(other -> other.hold.getAllocation()).toList();
+        if (candidates.isEmpty() || !links.hasRoom(allocation, allocations)) {
+            return List.of();
+        }
+        int victimCount = 1;
+        while (!links.hasRoom(allocation, allocations.subList(0, victimCount))) {
+            victimCount++;
+        }
+        return candidates.subList(0, victimCount);
+    }
+
+    private static boolean overlaps(Allocation left, Allocation right) {
+        return left.getStartS() < right.getEndS()
+                && right.getStartS() < left.getEndS()
+                && !Collections.disjoint(left.getLinksList(), right.getLinksList());
+    }
+}

@@ -1,0 +1,9 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.proto.Signal;
+
+/** The coordinator, as the participant of its own domain sees it: the upstream neighbour of the first hop. */
+public interface OriginListener {
+    /** Receives a signal that has reached the origin. */
+    void onUpstreamSignal(Signal signal);
+}

@@ -1,0 +1,205 @@
+package io.bwbroker.core.signalling;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A domain's part in every attempt that crosses it, the origin's own included. It dispatches signals, and recovers
+ * those that were lost. Timers only cause retransmission, so safety needs no clock.
+ */
+public final class Participant implements NeighbourListener {
+    private static final long INQUIRY_INTERVAL_MS = 400;
+    /** After this long, a commit that was not acknowledged is left to the origin's retransmission. */
+    private static final long COMMIT_RETENTION_MS = 10_000;
+
+    private static final int MAX_PENDING_PREFETCHES = 16_384;
+
+    private final LeaderContext context;
+    private final Map<ByteString, Participation> participations = new LinkedHashMap<>();
+    private final SignalSender sender;
+    private final HoldHandler holds;
+    private final CommitHandler commits;
+    private final ProbeHandler probes;
+    private final Scheduler.PeriodicCheck stallCheck;
+    private int pendingPrefetchCount;
+
+    /** Takes over the holds in the state. Those that an earlier leader of this origin placed can no longer be decided. */
+    public Participant(LeaderContext context, OriginListener origin) {
+        this.context = context;
+        OfferSigner signer = new OfferSigner(context.state().getHeader());
+        sender = new SignalSender(context, origin);
+        holds = new HoldHandler(context, participations, sender, signer);
+        commits = new CommitHandler(context, participations, sender, signer);
+        probes = new ProbeHandler(context, sender);
+        stallCheck = context.scheduler().createPeriodicCheck(this::checkStalledAttempts);
+        for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
+            LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), context.domainId());
+            participations.put(
+                    local.key(), new Participation(local, hold, context.log().getOpenEntry(), context.getNowMs()));
+            if (local.isOrigin()) {
+                holds.onAbort(local);
+            }
+        }
+        stallCheck.ensureScheduled();
+    }
+
+    /** Starts or repeats a {@code HOLD}, {@code PROBE} or {@code QUOTE} of the origin, or ends it with {@code ABORT}. */
+    public void sendFromOrigin(LocalAttempt local, Signal.Type type) {
+        dispatch(local, SignalSender.createSignal(type, local).build());
+    }
+
+    /** Appends the origin's decision, atomically with the new value of the reservation, and starts the commit. */
+    public void decide(LocalAttempt local, List<Offer> offers, Reservation reservation) {
+        Participation participation = Objects.requireNonNull(participations.get(local.key()), "the origin has no hold");
+        commits.appendCommit(participation, offers, LogRecord.newBuilder().setReservation(reservation));
+        resendCommit(local);
+        holds.scheduleQueueCheck();
+    }
+
+    public void resendCommit(LocalAttempt local) {
+        commits.forwardCommit(local);
+        stallCheck.ensureScheduled();
+    }
+
+    /** Starts or repeats the release of a {@code RELEASING} reservation, which is stored with the release record. */
+    public void release(LocalAttempt local, Reservation reservation) {
+        commits.onRelease(
+                local, reservation.getReleasedAtS(), LogRecord.newBuilder().setReservation(reservation));
+    }
+
+    @Override
+    public void onSignal(String domainId, Signal signal) {
+        Participation participation = participations.get(signal.getAttempt());
+        LocalAttempt local = participation != null
+                ? participation.local
+                : LocalAttempt.parse(signal.getAttempt(), context.domainId());
+        String problem =
+                local == null ? "the attempt is malformed" : SignalValidator.findProblem(domainId, local, signal);
+        if (local == null || problem != null) {
+            context.environment()
+                    .logEvent(
+                            "signal_rejected",
+                            local == null ? "" : local.getReservationId(),
+                            signal.getType() + " from " + domainId + ": " + problem);
+        } else if (participation != null
+                || !needsSegment(signal.getType())
+                || context.store().isResident(Table.SEGMENT.createKey(local.key()))) {
+            dispatch(local, signal);
+        } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
+            pendingPrefetchCount++;
+            context.prefetch(Table.SEGMENT.createKey(local.key()), () -> {
+                pendingPrefetchCount--;
+                dispatch(local, signal);
+            });
+        }
+    }
+
+    /** Repeats at once what the previous session may have lost. */
+    @Override
+    public void onNeighbourConnected(String domainId) {
+        sender.markConnected(domainId);
+        for (Participation participation : List.copyOf(participations.values())) {
+            LocalAttempt local = participation.local;
+            if (domainId.equals(local.getDownstreamDomain())) {
+                if (participation.isHolding()) {
+                    holds.forwardHold(participation);
+                } else {
+                    commits.forwardCommit(local);
+                }
+            } else if (domainId.equals(local.getUpstreamDomain()) && participation.isHolding()) {
+                sendInquiry(participation);
+            }
+        }
+    }
+
+    @Override
+    public void onNeighbourDisconnected(String domainId) {
+        sender.markDisconnected(domainId);
+    }
+
+    private void dispatch(LocalAttempt local, Signal signal) {
+        switch (signal.getType()) {
+            case HOLD -> holds.onHold(local);
+            case HELD -> holds.onHeld(local, signal.getOffersList());
+            case REFUSED -> holds.onRefused(local, signal.getRefusal());
+            case ABORT -> holds.onAbort(local);
+            case INQUIRE -> onInquire(local);
+            case COMMIT -> {
+                commits.onCommit(local, signal.getOffersList());
+                holds.scheduleQueueCheck();
+            }
+            case COMMITTED -> commits.onCommitted(local);
+            case RELEASE -> {
+                commits.onRelease(local, signal.getReleasedAtS(), LogRecord.newBuilder());
+                holds.scheduleQueueCheck();
+            }
+            case RELEASED -> commits.onReleased(local);
+            case PROBE, QUOTE -> {
+                if (!participations.containsKey(local.key())) {
+                    probes.onProbe(local, signal.getType());
+                }
+            }
+            case CLEAR -> probes.onClear(local, signal.getOffersList());
+            case PROBE_REFUSED -> probes.onProbeRefused(local, signal.getRefusal());
+            case BLOCKED, BUSY, OVERLOADED, QUEUED, UNREACHABLE -> {
+                probes.forgetProbe(local, signal.getType());
+                sender.sendUpstream(local, signal);
+            }
+            case TYPE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("type=" + signal.getType());
+        }
+        stallCheck.ensureScheduled();
+    }
+
+    /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */
+    private void onInquire(LocalAttempt local) {
+        if (commits.forwardCommit(local)) {
+            return;
+        }
+        if (!local.isOrigin()) {
+            sender.sendUpstream(local, Signal.Type.INQUIRE);
+        } else if (local.attempt().getTerm() <= context.term() && !participations.containsKey(local.key())) {
+            sender.sendDownstream(local, SignalSender.createSignal(Signal.Type.ABORT, local));
+        }
+    }
+
+    private boolean checkStalledAttempts() {
+        long nowMs = context.getNowMs();
+        participations
+                .values()
+                .removeIf(participation ->
+                        !participation.isHolding() && nowMs - participation.lastActivityMs >= COMMIT_RETENTION_MS);
+        for (Participation participation : participations.values()) {
+            if (participation.isHolding()
+                    && !participation.local.isOrigin()
+                    && nowMs - participation.lastActivityMs >= INQUIRY_INTERVAL_MS) {
+                sendInquiry(participation);
+            }
+        }
+        return !participations.isEmpty();
+    }
+
+    private void sendInquiry(Participation participation) {
+        participation.lastActivityMs = context.getNowMs();
+        sender.sendUpstream(participation.local, Signal.Type.INQUIRE);
+    }
+
+    private static boolean needsSegment(Signal.Type type) {
+        return switch (type) {
+            case HOLD, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,38 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Offer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader remembers of an attempt that it holds for, or has committed and not yet acknowledged. */
+final class Participation {
+    final LocalAttempt local;
+    final Hold hold;
+
+    /** The entry with this domain's latest record for the attempt. */
+    PendingEntry entry;
+
+    /** Non-null once the commit record is appended. */
+    @Nullable
+    List<Offer> downstreamOffers;
+
+    /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */
+    boolean revocable;
+
+    /** When the participation began or last sent {@code INQUIRE}. */
+    long lastActivityMs;
+
+    Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
+        this.local = local;
+        this.hold = hold;
+        this.entry = entry;
+        this.lastActivityMs = nowMs;
+    }
+
+    boolean isHolding() {
+        return downstreamOffers == null;
+    }
+}

@@ -1,0 +1,119 @@
+package io.bwbroker.core.signalling;
+
+import static io.bwbroker.core.signalling.SignalSender.createSignal;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a path without holding anything, for a request that has met contention or for a quote. Each domain checks on
+ * the way out, to refuse early, and again on the way back, so that the answer is as recent as it can be.
+ */
+final class ProbeHandler {
+    private static final int MAX_REMEMBERED_PROBES = 16_384;
+
+    private final LeaderContext context;
+    private final SignalSender sender;
+    private final RefusalRecorder refusals;
+    /** The probes that were forwarded, oldest first, so that an answer cannot be made up downstream. */
+    private final LinkedHashMap<ByteString, Signal.Type> forwardedProbes = new LinkedHashMap<>();
+
+    ProbeHandler(LeaderContext context, SignalSender sender) {
+        this.context = context;
+        this.sender = sender;
+        this.refusals = new RefusalRecorder(context, sender);
+    }
+
+    /** {@code type} is {@code PROBE} or {@code QUOTE}. */
+    void onProbe(LocalAttempt local, Signal.Type type) {
+        if (local.isLast()) {
+            answerClear(local, type, List.of());
+        } else if (checkOwnSegment(local, type) != null && !sender.reportIfUnreachable(local)) {
+            forwardedProbes.put(local.key(), type);
+            if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
+                forwardedProbes.pollFirstEntry();
+            }
+            sender.sendDownstream(local, createSignal(type, local));
+        }
+    }
+
+    void onClear(LocalAttempt local, List<Offer> downstreamOffers) {
+        Signal.Type type = forwardedProbes.remove(local.key());
+        if (type != null) {
+            answerClear(local, type, downstreamOffers);
+        }
+    }
+
+    /** Records that this domain admitted the probe, since the customer will see that, and then relays the refusal. */
+    void onProbeRefused(LocalAttempt local, Refusal refusal) {
+        if (forwardedProbes.remove(local.key(), Signal.Type.PROBE)) {
+            Decision.Builder decision = context.createDecision(local.getReservationId(), local.getAttemptId(), null)
+                    .setReason("probe");
+            PendingEntry entry = context.log()
+                    .append(LogRecord.newBuilder()
+                            .setDecision(DecisionRecord.newBuilder().setDecision(decision)));
+            if (local.isOrigin()) {
+                sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal);
+            } else {
+                entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal));
+            }
+        }
+    }
+
+    /** Forgets a probe whose answer, one that needs no record, is passing. */
+    void forgetProbe(LocalAttempt local, Signal.Type answerType) {
+        if (answerType != Signal.Type.BLOCKED || forwardedProbes.get(local.key()) == Signal.Type.QUOTE) {
+            forwardedProbes.remove(local.key());
+        }
+    }
+
+    private void answerClear(LocalAttempt local, Signal.Type type, List<Offer> downstreamOffers) {
+        Verdict.Admissible verdict = checkOwnSegment(local, type);
+        if (verdict == null) {
+            return;
+        }
+        if (type == Signal.Type.PROBE && verdict.contended()) {
+            sender.sendUpstream(local, Signal.Type.BUSY);
+        } else {
+            sender.sendUpstream(
+                    local,
+                    createSignal(Signal.Type.CLEAR, local)
+                            .addOffers(verdict.offer())
+                            .addAllOffers(downstreamOffers)
+                            .build());
+        }
+    }
+
+    /** Returns null if the probe ends here, having answered it. */
+    private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
+        switch (context.getConfig()
+                .getAdmission()
+                .evaluate(local, context.state().getHorizonS())) {
+            case Verdict.Admissible admissible -> {
+                return admissible;
+            }
+            case Verdict.Refused refused -> {
+                if (type == Signal.Type.QUOTE) {
+                    sender.sendUpstream(local, Signal.Type.BLOCKED, refused.refusal());
+                } else if (HoldHandler.isOverloaded(context)) {
+                    sender.sendUpstream(local, Signal.Type.OVERLOADED);
+                } else if (!refusals.answerIfResolved(local, Signal.Type.PROBE_REFUSED)) {
+                    refusals.refuse(local, refused.refusal(), Signal.Type.PROBE_REFUSED);
+                }
+                return null;
+            }
+        }
+    }
+}

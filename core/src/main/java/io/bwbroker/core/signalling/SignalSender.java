@@ -1,0 +1,83 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Sends signals along the path of an attempt, and knows which neighbours are down. */
+final class SignalSender {
+    /** A neighbour without a session is presumed to be electing a leader for this long. */
+    private static final long FAILOVER_GRACE_MS = 300;
+
+    private final LeaderContext context;
+    private final OriginListener origin;
+    private final long leadershipStartMs;
+    private final Set<String> connectedNeighbours = new HashSet<>();
+    private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
+
+    SignalSender(LeaderContext context, OriginListener origin) {
+        this.context = context;
+        this.origin = origin;
+        this.leadershipStartMs = context.getNowMs();
+    }
+
+    static Signal.Builder createSignal(Signal.Type type, LocalAttempt local) {
+        return Signal.newBuilder().setType(type).setAttempt(local.key());
+    }
+
+    void sendUpstream(LocalAttempt local, Signal.Type type) {
+        sendUpstream(local, createSignal(type, local).build());
+    }
+
+    void sendUpstream(LocalAttempt local, Signal.Type type, Refusal refusal) {
+        sendUpstream(local, createSignal(type, local).setRefusal(refusal).build());
+    }
+
+    void sendUpstream(LocalAttempt local, Signal signal) {
+        if (local.isOrigin()) {
+            context.scheduler().enqueue(() -> origin.onUpstreamSignal(signal));
+        } else {
+            context.environment().sendSignal(local.getUpstreamDomain(), signal);
+        }
+    }
+
+    /** Does nothing in the last domain. */
+    void sendDownstream(LocalAttempt local, Signal.Builder signal) {
+        if (!local.isLast()) {
+            context.environment().sendSignal(local.getDownstreamDomain(), signal.build());
+        }
+    }
+
+    /** Answers {@code UNREACHABLE} and returns true if the next domain is known to be down. */
+    boolean reportIfUnreachable(LocalAttempt local) {
+        String next = local.getDownstreamDomain();
+        if (local.isLast()
+                || connectedNeighbours.contains(next)
+                || context.getNowMs() - disconnectionTimesMs.getOrDefault(next, leadershipStartMs)
+                        < FAILOVER_GRACE_MS) {
+            return false;
+        }
+        sendUpstream(
+                local,
+                Signal.Type.UNREACHABLE,
+                local.createRefusal(Refusal.Reason.UNREACHABLE, local.getDomain() + " cannot reach " + next)
+                        .setDomain(next)
+                        .build());
+        return true;
+    }
+
+    void markConnected(String domainId) {
+        connectedNeighbours.add(domainId);
+    }
+
+    void markDisconnected(String domainId) {
+        if (connectedNeighbours.remove(domainId)) {
+            disconnectionTimesMs.put(domainId, context.getNowMs());
+        }
+    }
+}

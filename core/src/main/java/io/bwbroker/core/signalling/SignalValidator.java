@@ -1,0 +1,80 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what a neighbour has sent against the path that the signal carries. */
+final class SignalValidator {
+    private SignalValidator() {}
+
+    /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
+    static @Nullable String findProblem(String sender, LocalAttempt local, Signal signal) {
+        boolean fromUpstream = switch (signal.getType()) {
+            case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE -> true;
+            default -> false;
+        };
+        if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
+            return "the sender is not at that position of the path";
+        }
+        int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
+        return switch (signal.getType()) {
+            case HELD, CLEAR -> findOfferProblem(signal, downstreamCount);
+            case COMMIT -> findOfferProblem(signal, downstreamCount + 1);
+            case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
+            case RELEASE ->
+                signal.getReleasedAtS() < 0 || signal.getReleasedAtS() > Limits.MAX_TIME_S
+                        ? "released_at_s is out of range"
+                        : null;
+            case TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
+            default -> null;
+        };
+    }
+
+    private static @Nullable String findOfferProblem(Signal signal, int expectedCount) {
+        if (signal.getOffersCount() != expectedCount) {
+            return "offerCount=" + signal.getOffersCount() + " differs from expectedCount=" + expectedCount;
+        }
+        for (Offer offer : signal.getOffersList()) {
+            if (offer.getUsageMicros() < 0
+                    || offer.getUsageMicros() > offer.getPriceMicros()
+                    || offer.getPriceMicros() > Limits.MAX_PRICE_MICROS
+                    || offer.getRefundTiersCount() > Limits.MAX_REFUND_TIERS) {
+                return "an offer is out of range";
+            }
+            for (RefundTier tier : offer.getRefundTiersList()) {
+                if (tier.getRefundPercent() < 0 || tier.getRefundPercent() > 100) {
+                    return "refund_percent=" + tier.getRefundPercent() + " is out of range";
+                }
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable String findRefusalProblem(LocalAttempt local, Signal signal) {
+        Refusal refusal = signal.getRefusal();
+        Attempt attempt = local.attempt();
+        boolean validReason = switch (refusal.getReason()) {
+            case CAPACITY, POLICY, NO_ROUTE -> signal.getType() != Signal.Type.UNREACHABLE;
+            case UNREACHABLE -> signal.getType() == Signal.Type.UNREACHABLE;
+            default -> false;
+        };
+        String link = refusal.getLink();
+        boolean validLink =
+                link.isEmpty() || attempt.getLinksList().contains(link) || link.equals(attempt.getDestination());
+        boolean validText = refusal.getDetail().length() <= Limits.MAX_DETAIL_LENGTH
+                && (refusal.getRule().isEmpty() || Identifiers.isValidName(refusal.getRule()));
+        return validReason
+                        && validLink
+                        && validText
+                        && attempt.getDomainsList().indexOf(refusal.getDomain()) > local.index()
+                ? null
+                : "the refusal does not fit the path";
+    }
+}

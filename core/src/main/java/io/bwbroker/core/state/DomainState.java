@@ -1,0 +1,317 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.ledger.History;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.BootstrapRecord;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a domain. Only {@link #applyRecord} changes it, in the same way on the leader and on
+ * followers, and without reading the store. Memory holds the calendars and what is in flight; the rest is in the store.
+ */
+public final class DomainState {
+    /** The version of log entries and of the store's rows. */
+    public static final int FORMAT_VERSION = 1;
+
+    private final String domainId;
+    private final Consumer<DomainConfig> configListener;
+    private final Transaction.Direct committedTransaction;
+    private final LinkTable links = new LinkTable();
+    private final HoldTable holds = new HoldTable();
+    private final Map<ByteString, Reservation> openReservations = new LinkedHashMap<>();
+    private StateHeader.Builder header = StateHeader.newBuilder();
+    private ActiveConfig config;
+
+    /** Loads the state from {@code store}. {@code configListener} receives each committed configuration. */
+    public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
+        this.domainId = domainId;
+        this.configListener = configListener;
+        this.committedTransaction = new Transaction.Direct(store);
+        StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
+        DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
+        config = new ActiveConfig(
+                domainId, Objects.requireNonNullElse(storedConfig, DomainConfig.getDefaultInstance()), links);
+        if (storedHeader != null && storedConfig != null) {
+            checkFormatVersion("the store", storedHeader.getFormatVersion());
+            header = storedHeader.toBuilder();
+            loadLiveState(store);
+            configListener.accept(storedConfig);
+        }
+    }
+
+    public boolean isBootstrapped() {
+        return config.getMessage().hasDirectory();
+    }
+
+    public ActiveConfig getConfig() {
+        return config;
+    }
+
+    public LinkTable getLinks() {
+        return links;
+    }
+
+    public HoldTable getHolds() {
+        return holds;
+    }
+
+    public StateHeader getHeader() {
+        return header.build();
+    }
+
+    public long getHorizonS() {
+        return header.getHorizonS();
+    }
+
+    public long getNextDecisionSeq() {
+        return header.getDecisionCount() + 1;
+    }
+
+    public Collection<Reservation> getOpenReservations() {
+        return Collections.unmodifiableCollection(openReservations.values());
+    }
+
+    public @Nullable Reservation findOpenReservation(ByteString reservationKey) {
+        return openReservations.get(reservationKey);
+    }
+
+    /** Applies a committed entry that this node did not append as the current leader. */
+    public void applyCommittedEntry(byte[] serializedEntry) {
+        LogEntry entry;
+        try {
+            entry = LogEntry.parseFrom(serializedEntry);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a committed log entry is malformed", e);
+        }
+        checkFormatVersion("a log entry", entry.getFormatVersion());
+        for (LogRecord record : entry.getRecordsList()) {
+            applyRecord(record, committedTransaction);
+        }
+        if (entry.getRecordsCount() > 0) {
+            writeHeader(committedTransaction);
+        }
+    }
+
+    /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
+    void applyRecord(LogRecord record, Transaction transaction) {
+        switch (record.getRecordCase()) {
+            case HOLD -> applyHold(record.getHold(), transaction);
+            case COMMIT -> applyCommit(record.getCommit(), transaction);
+            case ABORT_HOLD ->
+                addTotalLoad(removeHold(record.getAbortHold(), transaction).getAllocation(), -1, transaction);
+            case DECISION -> applyDecision(record.getDecision(), transaction);
+            case RELEASE -> applyRelease(record.getRelease(), transaction);
+            case COMPLETE_RESERVATION -> completeReservation(record.getCompleteReservation(), transaction);
+            case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
+            case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
+            case HORIZON_S -> {
+                header.setHorizonS(record.getHorizonS());
+                transaction.onCommit(() -> links.prune(record.getHorizonS()));
+            }
+            case DOCUMENT ->
+                transaction.put(Table.DOCUMENT.createKey(record.getDocument().getNameBytes()), record.getDocument());
+            case RECORD_NOT_SET -> {}
+        }
+        if (record.hasReservation()) {
+            putReservation(record.getReservation(), transaction);
+        }
+    }
+
+    void writeHeader(Transaction transaction) {
+        transaction.put(Table.HEADER.getFirstKey(), header.build());
+    }
+
+    void resetHeader(StateHeader earlierHeader) {
+        header = earlierHeader.toBuilder();
+    }
+
+    private void loadLiveState(KeyValueStore store) {
+        links.setCapacities(config.getMessage());
+        links.prune(header.getHorizonS());
+        new History(store).scanAllocations(header.getHorizonS(), allocation -> {
+            links.addCommittedLoad(allocation, 1);
+            links.addTotalLoad(allocation, 1);
+            return true;
+        });
+        store.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
+            holds.add(hold);
+            links.addTotalLoad(hold.getAllocation(), 1);
+            return true;
+        });
+        store.scan(
+                Table.OPEN_RESERVATION.getFirstKey(),
+                Table.OPEN_RESERVATION.getEndKey(),
+                Reservation.parser(),
+                reservation -> {
+                    openReservations.put(
+                            StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId()),
+                            reservation);
+                    return true;
+                });
+    }
+
+    private void applyHold(Hold hold, Transaction transaction) {
+        long seq = hold.getDecision().getSeq();
+        links.checkRoom(hold.getAllocation());
+        addTotalLoad(hold.getAllocation(), 1, transaction);
+        holds.add(hold);
+        transaction.onRollback(() -> holds.remove(seq));
+        transaction.insert(Table.HOLD.createKey(seq), hold);
+        insertDecision(hold.getDecision(), transaction);
+    }
+
+    private void applyCommit(CommitRecord commit, Transaction transaction) {
+        Hold hold = removeHold(commit.getHoldSeq(), transaction);
+        Allocation allocation = hold.getAllocation();
+        addCommittedLoad(allocation, 1, transaction);
+        long seq = header.getChargeCount() + 1;
+        header.setChargeCount(seq);
+        transaction.insert(
+                Table.CHARGE.createKey(seq),
+                Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()));
+        transaction.insert(StoreKeys.createAllocationKey(allocation.getEndS(), commit.getHoldSeq()), allocation);
+        transaction.put(
+                Table.SEGMENT.createKey(hold.getAttempt()),
+                Segment.newBuilder()
+                        .setHold(hold)
+                        .addAllDownstreamOffers(commit.getDownstreamOffersList())
+                        .build());
+    }
+
+    private void applyDecision(DecisionRecord record, Transaction transaction) {
+        insertDecision(record.getDecision(), transaction);
+        if (record.hasRefusal()) {
+            transaction.put(
+                    Table.SEGMENT.createKey(record.getAttempt()),
+                    Segment.newBuilder().setRefusal(record.getRefusal()).build());
+        }
+    }
+
+    private void applyRelease(ReleaseRecord release, Transaction transaction) {
+        Hold hold = release.getSegment().getHold();
+        addCommittedLoad(hold.getAllocation(), -1, transaction);
+        addTotalLoad(hold.getAllocation(), -1, transaction);
+        header.setCreditCount(checkNextSeq("credit", release.getCredit().getSeq(), header.getCreditCount()));
+        transaction.insert(Table.CREDIT.createKey(header.getCreditCount()), release.getCredit());
+        transaction.delete(StoreKeys.createAllocationKey(
+                hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
+        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {
+        header.setFormatVersion(FORMAT_VERSION)
+                .setMacKeyHigh(bootstrap.getMacKeyHigh())
+                .setMacKeyLow(bootstrap.getMacKeyLow());
+        putConfig(bootstrap.getConfig(), transaction);
+    }
+
+    private void applyConfigChange(ConfigChangeEntry entry, Transaction transaction) {
+        header.setConfigChangeCount(checkNextSeq("config change", entry.getSeq(), header.getConfigChangeCount()));
+        transaction.insert(Table.CONFIG_CHANGE.createKey(entry.getSeq()), entry);
+        putConfig(ConfigEditor.applyChange(domainId, config.getMessage(), entry.getChange()), transaction);
+    }
+
+    private void putConfig(DomainConfig newConfig, Transaction transaction) {
+        ActiveConfig previous = config;
+        activateConfig(new ActiveConfig(domainId, newConfig, links));
+        transaction.onRollback(() -> activateConfig(previous));
+        transaction.put(Table.CONFIG.getFirstKey(), newConfig);
+        transaction.onCommit(() -> configListener.accept(newConfig));
+    }
+
+    private void activateConfig(ActiveConfig newConfig) {
+        config = newConfig;
+        links.setCapacities(newConfig.getMessage());
+    }
+
+    private void completeReservation(ByteString key, Transaction transaction) {
+        Reservation open = Objects.requireNonNull(openReservations.get(key), "the completed reservation is not open");
+        Reservation.Phase phase = open.getPhase() == Reservation.Phase.COMMITTING
+                ? Reservation.Phase.CONFIRMED
+                : Reservation.Phase.RELEASED;
+        putReservation(open.toBuilder().setPhase(phase).build(), transaction);
+    }
+
+    private void putReservation(Reservation reservation, Transaction transaction) {
+        ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+        ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
+        boolean open = switch (reservation.getPhase()) {
+            case UNDECIDED, COMMITTING, RELEASING -> true;
+            case CONFIRMED, RELEASED, REFUSED, UNRECOGNIZED -> false;
+        };
+        Reservation previous = setOpenReservation(key, open ? reservation : null);
+        transaction.onRollback(() -> setOpenReservation(key, previous));
+        transaction.put(key, reservation);
+        if (previous != null) {
+            transaction.delete(openKey);
+        }
+        if (open) {
+            transaction.insert(openKey, reservation);
+        }
+    }
+
+    private @Nullable Reservation setOpenReservation(ByteString key, @Nullable Reservation reservation) {
+        return reservation == null ? openReservations.remove(key) : openReservations.put(key, reservation);
+    }
+
+    private Hold removeHold(long seq, Transaction transaction) {
+        Hold hold = holds.remove(seq);
+        transaction.onRollback(() -> holds.add(hold));
+        transaction.delete(Table.HOLD.createKey(seq));
+        return hold;
+    }
+
+    private void insertDecision(Decision decision, Transaction transaction) {
+        header.setDecisionCount(checkNextSeq("decision", decision.getSeq(), header.getDecisionCount()));
+        transaction.insert(Table.DECISION.createKey(decision.getSeq()), decision);
+    }
+
+    private void addTotalLoad(Allocation allocation, int sign, Transaction transaction) {
+        links.addTotalLoad(allocation, sign);
+        transaction.onRollback(() -> links.addTotalLoad(allocation, -sign));
+    }
+
+    private void addCommittedLoad(Allocation allocation, int sign, Transaction transaction) {
+        links.addCommittedLoad(allocation, sign);
+        transaction.onRollback(() -> links.addCommittedLoad(allocation, -sign));
+    }
+
+    private static long checkNextSeq(String kind, long seq, long count) {
+        if (seq != count + 1) {
+            throw new IllegalStateException(kind + " seq=" + seq + " does not follow count=" + count);
+        }
+        return seq;
+    }
+
+    private static void checkFormatVersion(String source, int formatVersion) {
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    source + " has formatVersion=" + formatVersion + ", but this release reads " + FORMAT_VERSION);
+        }
+    }
+}

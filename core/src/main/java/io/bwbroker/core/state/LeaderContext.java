@@ -1,0 +1,52 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Refusal;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What the handlers of one term of leadership share. They are all discarded with it. */
+public record LeaderContext(
+        String domainId,
+        int term,
+        DomainState state,
+        LeaderLog log,
+        KeyValueStore store,
+        Scheduler scheduler,
+        BrokerEnvironment environment,
+        BrokerOptions options) {
+    public long getNowMs() {
+        return scheduler.getNowMs();
+    }
+
+    public long getTimeMs() {
+        return environment.getDomainTimeMs();
+    }
+
+    public ActiveConfig getConfig() {
+        return state.getConfig();
+    }
+
+    /** Runs {@code task} once {@code key} is cached, unless leadership is lost first. */
+    public void prefetch(ByteString key, Runnable task) {
+        store.prefetch(key, () -> scheduler.schedule(0, task));
+    }
+
+    /** Returns the next decision, which must be appended before another one is created. A null refusal admits. */
+    public Decision.Builder createDecision(String reservationId, String attemptId, @Nullable Refusal refusal) {
+        Decision.Builder decision = Decision.newBuilder()
+                .setSeq(state.getNextDecisionSeq())
+                .setReservationId(reservationId)
+                .setAttempt(attemptId)
+                .setAdmitted(refusal == null)
+                .setTimeMs(getTimeMs());
+        return refusal == null
+                ? decision
+                : decision.setReason(refusal.getReason().name().toLowerCase(Locale.ROOT))
+                        .setDetail(refusal.getDetail());
+    }
+}

@@ -1,0 +1,124 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.bwbroker.core.StateMachine.Urgency;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted end of the log during one term of leadership. A record changes the in-memory state when it is
+ * appended, so that admission sees it, and the store when it commits. Whatever is derived from the state must therefore
+ * wait for a commit before it leaves the node as a binding answer.
+ */
+public final class LeaderLog {
+    private static final int TARGET_ENTRY_BYTES = 256 << 10;
+
+    private final DomainState state;
+    private final KeyValueStore store;
+    private final Map<ByteString, MessageLite> uncommittedRows = new HashMap<>();
+    private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
+    private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
+    private long backlogBytes;
+
+    public LeaderLog(DomainState state, KeyValueStore store) {
+        this.state = state;
+        this.store = store;
+    }
+
+    public PendingEntry append(LogRecord.Builder builder) {
+        LogRecord record = builder.build();
+        PendingEntry entry = getOpenEntry();
+        entry.addRecord(record);
+        backlogBytes += record.getSerializedSize();
+        state.applyRecord(record, entry);
+        return entry;
+    }
+
+    /**
+     * Returns an entry that is proposed after this call. Its commit shows that everything read so far is committed,
+     * and that this node was still the leader.
+     */
+    public PendingEntry getOpenEntry() {
+        PendingEntry entry = unproposedEntries.peekLast();
+        if (entry == null || entry.getSizeBytes() >= TARGET_ENTRY_BYTES) {
+            if (entry != null) {
+                state.writeHeader(entry);
+            }
+            entry = new PendingEntry(uncommittedRows);
+            StateHeader header = state.getHeader();
+            entry.onRollback(() -> state.resetHeader(header));
+            unproposedEntries.add(entry);
+        }
+        return entry;
+    }
+
+    /** Runs {@code action} once every record appended so far is committed. It proves no leadership. */
+    public void afterAppendedRecords(Runnable action) {
+        PendingEntry last = unproposedEntries.isEmpty() ? proposedEntries.peekLast() : unproposedEntries.peekLast();
+        if (last == null) {
+            action.run();
+        } else {
+            last.afterCommit(action);
+        }
+    }
+
+    public @Nullable Segment findSegment(ByteString attempt) {
+        return find(Table.SEGMENT.createKey(attempt), Segment.parser());
+    }
+
+    public @Nullable Reservation findReservation(ByteString reservationKey) {
+        Reservation open = state.findOpenReservation(reservationKey);
+        return open != null ? open : find(reservationKey, Reservation.parser());
+    }
+
+    /** Returns the size of the records that are appended and not committed. */
+    public long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    public Urgency getUrgency() {
+        PendingEntry first = unproposedEntries.peekFirst();
+        if (first == null) {
+            return Urgency.NONE;
+        }
+        return first.isAwaited() || unproposedEntries.size() > 1 ? Urgency.AWAITED : Urgency.DEFERRED;
+    }
+
+    public byte[] pollEntry() {
+        PendingEntry entry = unproposedEntries.removeFirst();
+        if (unproposedEntries.isEmpty()) {
+            state.writeHeader(entry);
+        }
+        proposedEntries.add(entry);
+        return entry.serialize();
+    }
+
+    public void commitOldestEntry() {
+        PendingEntry entry = proposedEntries.removeFirst();
+        backlogBytes -= entry.getSizeBytes();
+        entry.commit(store);
+    }
+
+    /** Reverts the state to that of the committed log. */
+    public void rollBack() {
+        unproposedEntries.reversed().forEach(PendingEntry::rollBack);
+        proposedEntries.reversed().forEach(PendingEntry::rollBack);
+    }
+
+    @SuppressWarnings("unchecked")
+    private <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
+        MessageLite row = uncommittedRows.get(key);
+        return row != null ? (T) row : store.get(key, parser);
+    }
+}

@@ -1,0 +1,120 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.proto.LogEntry;
+import io.bwbroker.proto.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A log entry of the leader that is not known to be committed, with its deferred store writes and its waiters. */
+public final class PendingEntry implements Transaction {
+    /** A null value is a delete. */
+    private record Write(ByteString key, @Nullable MessageLite value, boolean insert) {}
+
+    private final Map<ByteString, MessageLite> uncommittedRows;
+    private final List<Write> writes = new ArrayList<>();
+    private final List<Runnable> rollbackActions = new ArrayList<>();
+    private final List<Runnable> commitActions = new ArrayList<>();
+    private final List<LogRecord> records = new ArrayList<>();
+    private int sizeBytes;
+    private boolean awaited;
+    private boolean committed;
+
+    /** {@code uncommittedRows} makes the rows that handlers look up readable until they reach the store. */
+    PendingEntry(Map<ByteString, MessageLite> uncommittedRows) {
+        this.uncommittedRows = uncommittedRows;
+    }
+
+    /** Asks for prompt replication. An entry that nobody awaits waits briefly for one that is. */
+    public void markAwaited() {
+        awaited = true;
+    }
+
+    /** Runs {@code action} once the entry is committed, at once if it is, and never if leadership is lost first. */
+    public void afterCommit(Runnable action) {
+        if (committed) {
+            action.run();
+        } else {
+            awaited = true;
+            commitActions.add(action);
+        }
+    }
+
+    @Override
+    public void insert(ByteString key, MessageLite value) {
+        writes.add(new Write(key, value, true));
+    }
+
+    @Override
+    public void put(ByteString key, MessageLite value) {
+        writes.add(new Write(key, value, false));
+        uncommittedRows.put(key, value);
+    }
+
+    @Override
+    public void delete(ByteString key) {
+        writes.add(new Write(key, null, false));
+    }
+
+    @Override
+    public void onRollback(Runnable action) {
+        rollbackActions.add(action);
+    }
+
+    @Override
+    public void onCommit(Runnable action) {
+        commitActions.add(action);
+    }
+
+    void addRecord(LogRecord record) {
+        records.add(record);
+        sizeBytes += record.getSerializedSize();
+    }
+
+    int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    boolean isAwaited() {
+        return awaited;
+    }
+
+    byte[] serialize() {
+        return LogEntry.newBuilder()
+                .setFormatVersion(DomainState.FORMAT_VERSION)
+                .addAllRecords(records)
+                .build()
+                .toByteArray();
+    }
+
+    void commit(KeyValueStore store) {
+        for (Write write : writes) {
+            if (write.value == null) {
+                store.delete(write.key);
+            } else if (write.insert) {
+                store.insert(write.key, write.value);
+            } else {
+                store.put(write.key, write.value);
+                // By identity: a later entry may have written an equal value, with another one in between.
+                if (uncommittedRows.get(write.key) == write.value) {
+                    uncommittedRows.remove(write.key);
+                }
+            }
+        }
+        committed = true;
+        commitActions.forEach(Runnable::run);
+        // A hold refers to its entry for as long as it lives.
+        writes.clear();
+        records.clear();
+        rollbackActions.clear();
+        commitActions.clear();
+    }
+
+    void rollBack() {
+        rollbackActions.reversed().forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,93 @@
+package io.bwbroker.core.state;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** The timers and the follow-up tasks of one term of leadership. */
+public final class Scheduler {
+    private record Timer(long dueMs, long sequence, Runnable action) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueMs != other.dueMs ? Long.compare(dueMs, other.dueMs) : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    /**
+     * Runs a check at a fixed interval while there is work in flight. One check for all requests avoids a timer, and
+     * a wake-up, for each of the many that finish in time.
+     */
+    public final class PeriodicCheck {
+        private static final long INTERVAL_MS = 50;
+
+        private final BooleanSupplier check;
+        private boolean scheduled;
+
+        private PeriodicCheck(BooleanSupplier check) {
+            this.check = check;
+        }
+
+        public void ensureScheduled() {
+            if (!scheduled) {
+                scheduled = true;
+                // Aligned, so that all checks share one wake-up.
+                schedule(INTERVAL_MS - getNowMs() % INTERVAL_MS, this::runCheck);
+            }
+        }
+
+        private void runCheck() {
+            scheduled = false;
+            if (check.getAsBoolean()) {
+                ensureScheduled();
+            }
+        }
+    }
+
+    private final LongSupplier monotonicClockMs;
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private long timerCount;
+
+    public Scheduler(LongSupplier monotonicClockMs) {
+        this.monotonicClockMs = monotonicClockMs;
+    }
+
+    public long getNowMs() {
+        return monotonicClockMs.getAsLong();
+    }
+
+    public void schedule(long delayMs, Runnable action) {
+        timers.add(new Timer(getNowMs() + delayMs, timerCount++, action));
+    }
+
+    /** Runs {@code task} after the current handler has returned. */
+    public void enqueue(Runnable task) {
+        tasks.add(task);
+    }
+
+    /** {@code check} returns whether work is still in flight. */
+    public PeriodicCheck createPeriodicCheck(BooleanSupplier check) {
+        return new PeriodicCheck(check);
+    }
+
+    public void runTasks() {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            task.run();
+        }
+    }
+
+    /** Runs the timers that are due, and returns the milliseconds until the next one. */
+    public long runTimers() {
+        long nowMs = getNowMs();
+        for (Timer timer = timers.peek(); timer != null; timer = timers.peek()) {
+            if (timer.dueMs > nowMs) {
+                return timer.dueMs - nowMs;
+            }
+            timers.remove().action.run();
+            runTasks();
+        }
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,75 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.DomainView;
+import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.StateHeader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers queries about the in-memory state. */
+public record StateView(DomainState state, BrokerEnvironment environment) implements DomainView {
+    @Override
+    public long getTimeMs() {
+        return environment.getDomainTimeMs();
+    }
+
+    @Override
+    public DomainConfig getConfig() {
+        return state.getConfig().getMessage();
+    }
+
+    @Override
+    public List<LinkLoad> listLinks() {
+        long nowS = getTimeMs() / 1000;
+        List<LinkLoad> loads = new ArrayList<>();
+        state.getLinks()
+                .getCalendars()
+                .forEach((id, calendar) -> loads.add(new LinkLoad(
+                        id,
+                        calendar.getCapacityMbps(),
+                        calendar.getCommitted().getPeak(nowS, Long.MAX_VALUE),
+                        calendar.getTotal().getPeak(nowS, Long.MAX_VALUE))));
+        return loads;
+    }
+
+    @Override
+    public List<HoldStatus> listHolds() {
+        long nowMs = getTimeMs();
+        return state.getHolds().getHolds().stream()
+                .map(hold -> new HoldStatus(
+                        hold.getAllocation(),
+                        Math.max(0, nowMs - hold.getDecision().getTimeMs())))
+                .toList();
+    }
+
+    @Override
+    public @Nullable List<CalendarStep> listCalendarSteps(String linkId, long startS, long endS, int maxStepCount) {
+        LinkCalendar calendar = state.getLinks().getCalendars().get(linkId);
+        if (calendar == null) {
+            return null;
+        }
+        long stepS = Math.ceilDiv(endS - startS, maxStepCount);
+        List<CalendarStep> steps = new ArrayList<>();
+        for (long timeS = startS; timeS < endS; timeS += stepS) {
+            long stepEndS = Math.min(endS, timeS + stepS);
+            steps.add(new CalendarStep(
+                    timeS,
+                    calendar.getCommitted().getPeak(timeS, stepEndS),
+                    calendar.getTotal().getPeak(timeS, stepEndS)));
+        }
+        return steps;
+    }
+
+    @Override
+    public StateHeader getCounts() {
+        return state.getHeader().toBuilder().clearMacKeyHigh().clearMacKeyLow().build();
+    }
+
+    @Override
+    public int getOpenReservationCount() {
+        return state.getOpenReservations().size();
+    }
+}

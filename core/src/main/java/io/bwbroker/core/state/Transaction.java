@@ -1,0 +1,46 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.store.KeyValueStore;
+
+/** Receives the effects of applied records. */
+interface Transaction {
+    void insert(ByteString key, MessageLite value);
+
+    void put(ByteString key, MessageLite value);
+
+    void delete(ByteString key);
+
+    /** {@code action} reverts an in-memory change. Actions run in reverse order if the records never commit. */
+    void onRollback(Runnable action);
+
+    /** {@code action} runs once the records are committed. */
+    void onCommit(Runnable action);
+
+    /** For records that are already committed. */
+    record Direct(KeyValueStore store) implements Transaction {
+        @Override
+        public void insert(ByteString key, MessageLite value) {
+            store.insert(key, value);
+        }
+
+        @Override
+        public void put(ByteString key, MessageLite value) {
+            store.put(key, value);
+        }
+
+        @Override
+        public void delete(ByteString key) {
+            store.delete(key);
+        }
+
+        @Override
+        public void onRollback(Runnable action) {}
+
+        @Override
+        public void onCommit(Runnable action) {
+            action.run();
+        }
+    }
+}
