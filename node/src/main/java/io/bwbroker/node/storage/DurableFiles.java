@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** File operations with explicit durability. */
 public final class DurableFiles {
@@ -66,7 +67,7 @@ public final class DurableFiles {
     /** Creates {@code directory} and its missing parents durably. */
     public static void createDirectories(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
-            Path parent = directory.toAbsolutePath().getParent();
+            Path parent = Objects.requireNonNull(directory.toAbsolutePath().getParent());
             createDirectories(parent);
             Files.createDirectories(directory);
             syncPath(parent);

@@ -108,7 +108,7 @@ public final class RocksStore implements ReplicaStore {
         Database source = database;
         // The database reports a failure itself, and the get that follows throws it.
         CompletableFuture.runAsync(() -> source.lookUp(key.toByteArray()), prefetcher)
-                .whenComplete((unused, failure) -> stateThread.execute(onLoaded));
+                .whenComplete((_, _) -> stateThread.execute(onLoaded));
     }
 
     @Override

@@ -55,7 +55,7 @@ final class SegmentAllocator implements AutoCloseable {
 
     private static void pauseZeroing(CountDownLatch urgency) {
         try {
-            boolean unused = urgency.await(ZEROING_PAUSE_MS, TimeUnit.MILLISECONDS);
+            var _ = urgency.await(ZEROING_PAUSE_MS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
