@@ -1,0 +1,30 @@
+package io.bwbroker.node.api;
+
+/**
+ * The bounds on the time and memory that clients can take from a node.
+ *
+ * @param requestTimeoutMs from the first byte of a request to its last
+ * @param writeTimeoutMs for a client to accept a response, or one chunk of a listing
+ * @param idleTimeoutMs for a connection without a request
+ * @param leaderTimeoutMs for a call that waits for a reachable leader
+ * @param listingTimeoutMs for a whole listing, which pins a store snapshot
+ * @param maxBufferedBytes of requests and unsent responses, over all connections
+ * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call
+ */
+public record ApiLimits(
+        long requestTimeoutMs,
+        long writeTimeoutMs,
+        long idleTimeoutMs,
+        long leaderTimeoutMs,
+        long listingTimeoutMs,
+        int maxConnectionCount,
+        long maxBufferedBytes,
+        int maxCallCount,
+        int maxListingCount) {
+    public static final int MAX_BODY_BYTES = 64 << 10;
+    public static final int MAX_HEADER_BYTES = 8 << 10;
+    public static final int MAX_STREAM_COUNT = 16_384;
+
+    public static final ApiLimits DEFAULT =
+            new ApiLimits(10_000, 30_000, 600_000, 5_000, 900_000, 4_096, 48 << 20, MAX_STREAM_COUNT, 64);
+}

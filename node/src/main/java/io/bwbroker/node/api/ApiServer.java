@@ -1,0 +1,71 @@
+package io.bwbroker.node.api;
+
+import io.bwbroker.node.api.http.ConnectionSet;
+import io.bwbroker.node.api.listing.Listings;
+import io.bwbroker.node.api.metrics.ApiCounters;
+import io.bwbroker.node.api.routes.ConfigRoutes;
+import io.bwbroker.node.api.routes.ListingRoutes;
+import io.bwbroker.node.api.routes.NodeRoutes;
+import io.bwbroker.node.api.routes.ReservationRoutes;
+import io.bwbroker.node.network.Transports;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTPS API of a node. Create and use it on the state thread, or before that thread runs its loop. */
+public final class ApiServer implements AutoCloseable {
+    private final ApiContext context;
+    private final RouteTable routes = new RouteTable();
+    private final Dispatcher dispatcher;
+    private final ConnectionSet connections;
+    private @Nullable Channel listener;
+
+    public ApiServer(ApiContext context) {
+        this(context, ApiLimits.DEFAULT);
+    }
+
+    public ApiServer(ApiContext context, ApiLimits limits) {
+        this.context = context;
+        ApiCounters counters = new ApiCounters();
+        Listings listings = new Listings(context, limits);
+        new ReservationRoutes(context, counters, listings).addTo(routes);
+        new NodeRoutes(context, counters).addTo(routes);
+        new ListingRoutes(context, listings).addTo(routes);
+        new ConfigRoutes(context).addTo(routes);
+        dispatcher = new Dispatcher(context, limits, routes, counters);
+        connections = new ConnectionSet(context.eventLoop(), limits, dispatcher);
+    }
+
+    /** Returns the table to which other packages add their routes. */
+    public RouteTable getRoutes() {
+        return routes;
+    }
+
+    /** Listens on the node's API port. The result fails if the port is in use. */
+    public ChannelFuture bind() {
+        context.replica().addStatusListener(_ -> context.eventLoop().execute(dispatcher::onStatusChanged));
+        ChannelFuture result = Transports.createServerBootstrap(context.eventLoop())
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        connections.accept(channel, context.identity().getApiServerContext());
+                    }
+                })
+                .bind(
+                        context.config().getListenHost(),
+                        context.config().getLocalMember().apiPort());
+        listener = result.channel();
+        return result;
+    }
+
+    /** Closes the port and all connections. Setups that have begun continue in the broker. */
+    @Override
+    public void close() {
+        if (listener != null) {
+            listener.close();
+        }
+        dispatcher.close();
+        connections.close();
+    }
+}

@@ -1,0 +1,61 @@
+package io.bwbroker.node.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of a server. They are tried in the order of {@link #add}, so the busiest come first. */
+public final class RouteTable {
+    /** {@code parameter} is still percent-encoded, and empty if the route has none. */
+    record Match(Route route, String parameter) {}
+
+    /** {@code suffix} is null if the pattern has no parameter. */
+    private record Entry(
+            Route route, String prefix, @Nullable String suffix) {
+        @Nullable
+        String matchParameter(String path) {
+            if (suffix == null) {
+                return path.equals(prefix) ? "" : null;
+            }
+            int end = path.length() - suffix.length();
+            if (end <= prefix.length() || !path.startsWith(prefix) || !path.endsWith(suffix)) {
+                return null;
+            }
+            return path.indexOf('/', prefix.length(), end) < 0 ? path.substring(prefix.length(), end) : null;
+        }
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
+
+    /** Call this before the server is bound, or on the state thread. */
+    public void add(Route route) {
+        String pattern = route.pattern();
+        int start = pattern.indexOf('{');
+        entries.add(
+                start < 0
+                        ? new Entry(route, pattern, null)
+                        : new Entry(route, pattern.substring(0, start), pattern.substring(pattern.indexOf('}') + 1)));
+    }
+
+    public List<Route> listRoutes() {
+        return entries.stream().map(Entry::route).toList();
+    }
+
+    @Nullable
+    Match findMatch(String method, String path) {
+        for (Entry entry : entries) {
+            String parameter = entry.route().method().equals(method) ? entry.matchParameter(path) : null;
+            if (parameter != null) {
+                return new Match(entry.route(), parameter);
+            }
+        }
+        return null;
+    }
+
+    List<String> listMethods(String path) {
+        return entries.stream()
+                .filter(entry -> entry.matchParameter(path) != null)
+                .map(entry -> entry.route().method())
+                .toList();
+    }
+}

@@ -1,0 +1,115 @@
+package io.bwbroker.node.api.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+
+/** Writes reservations and quotes as customers see them. */
+public final class ReservationDocuments {
+    public static final String PENDING = "pending";
+    public static final String CONFIRMED = "confirmed";
+    public static final String REFUSED = "refused";
+
+    private ReservationDocuments() {}
+
+    public static String getOutcome(Reservation reservation) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED, RELEASING, RELEASED -> CONFIRMED;
+            case REFUSED -> REFUSED;
+            case UNDECIDED, COMMITTING, UNRECOGNIZED -> PENDING;
+        };
+    }
+
+    /** Returns the state at {@code nowS}, or the empty string unless the reservation is confirmed. */
+    public static String getState(Reservation reservation, long nowS) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED ->
+                nowS < reservation.getStartS() ? "scheduled" : nowS < reservation.getEndS() ? "active" : "ended";
+            case RELEASING -> "releasing";
+            case RELEASED -> "released";
+            case UNDECIDED, COMMITTING, REFUSED, UNRECOGNIZED -> "";
+        };
+    }
+
+    public static String getReasonName(Refusal.Reason reason) {
+        return reason.name().toLowerCase(Locale.ROOT);
+    }
+
+    public static void writeReservation(JsonGenerator json, String origin, Reservation reservation, long nowS)
+            throws IOException {
+        json.writeStringField(
+                "reservation_id", origin + '/' + reservation.getCustomer() + '/' + reservation.getRequestId());
+        json.writeStringField("request_id", reservation.getRequestId());
+        json.writeStringField("outcome", getOutcome(reservation));
+        Json.writeUnlessEmpty(json, "state", getState(reservation, nowS));
+        writeNegotiation(json, reservation);
+        if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
+            json.writeNumberField(
+                    "credit_micros",
+                    reservation.getHopsList().stream()
+                            .mapToLong(Hop::getCreditMicros)
+                            .sum());
+        }
+        if (reservation.getPhase() == Phase.RELEASED) {
+            Json.writeTime(json, "released_at", reservation.getReleasedAtS());
+        }
+        Json.writeUnlessEmpty(json, "extends", reservation.getRequest().getExtendedRequestId());
+        Json.writeUnlessEmpty(json, "diverse_from", reservation.getRequest().getDiverseFrom());
+        Json.writeTimeMs(json, "created_at", reservation.getArrivalMs());
+    }
+
+    public static void writeQuote(JsonGenerator json, Reservation quote) throws IOException {
+        json.writeBooleanField("available", quote.getPhase() == Phase.CONFIRMED);
+        writeNegotiation(json, quote);
+    }
+
+    private static void writeNegotiation(JsonGenerator json, Reservation reservation) throws IOException {
+        String outcome = getOutcome(reservation);
+        boolean pending = outcome.equals(PENDING);
+        boolean confirmed = outcome.equals(CONFIRMED);
+        json.writeStringField("source", reservation.getSource());
+        json.writeStringField("destination", reservation.getDestination());
+        json.writeNumberField("mbps", reservation.getMbps());
+        Json.writeTime(json, "start", reservation.getStartS());
+        Json.writeTime(json, "end", reservation.getEndS());
+        Json.writeStrings(json, "path", pending ? List.of() : reservation.getPathList());
+        Json.writeObjects(
+                json,
+                "hops",
+                pending ? List.of() : reservation.getHopsList(),
+                (_, hop) -> writeHop(json, hop, confirmed));
+        json.writeNumberField("total_micros", confirmed ? reservation.getTotalMicros() : 0);
+        if (outcome.equals(REFUSED)) {
+            json.writeFieldName("refusal");
+            Json.writeObject(json, reservation.getRefusal(), ReservationDocuments::writeRefusal);
+        }
+        if (!pending && reservation.getEarlierRefusalsCount() > 0) {
+            Json.writeObjects(
+                    json, "earlier_refusals", reservation.getEarlierRefusalsList(), ReservationDocuments::writeRefusal);
+        }
+    }
+
+    private static void writeHop(JsonGenerator json, Hop hop, boolean charged) throws IOException {
+        json.writeStringField("domain", hop.getDomain());
+        json.writeStringField("decision", RecordDocuments.getDecisionName(hop.getAdmitted()));
+        if (charged) {
+            json.writeNumberField("charge_micros", hop.getChargeMicros());
+        }
+        if (hop.hasCreditMicros()) {
+            json.writeNumberField("credit_micros", hop.getCreditMicros());
+        }
+    }
+
+    private static void writeRefusal(JsonGenerator json, Refusal refusal) throws IOException {
+        json.writeStringField("reason", getReasonName(refusal.getReason()));
+        json.writeStringField("domain", refusal.getDomain());
+        Json.writeUnlessEmpty(json, "link", refusal.getLink());
+        Json.writeUnlessEmpty(json, "rule", refusal.getRule());
+        json.writeStringField("detail", refusal.getDetail());
+    }
+}

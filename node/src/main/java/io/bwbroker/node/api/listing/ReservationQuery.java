@@ -1,0 +1,48 @@
+package io.bwbroker.node.api.listing;
+
+import io.bwbroker.node.api.Query;
+import io.bwbroker.node.api.json.ReservationDocuments;
+import io.bwbroker.proto.Reservation;
+import java.util.List;
+
+/** The parameters of a listing of reservations. An empty string matches everything. */
+public record ReservationQuery(
+        String after,
+        long limit,
+        String outcome,
+        String state,
+        String source,
+        String destination,
+        long fromS,
+        long toS) {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 1_000;
+
+    /** A misspelt filter would silently widen the result, so unknown parameters are rejected. */
+    public static ReservationQuery parse(Query query) {
+        query.rejectUnknownParameters(
+                List.of("after", "limit", "outcome", "state", "source", "destination", "from", "to"));
+        return new ReservationQuery(
+                query.getString("after"),
+                query.getInteger("limit", 1, MAX_LIMIT, DEFAULT_LIMIT),
+                query.getChoice("outcome", List.of("pending", "confirmed", "refused")),
+                query.getChoice("state", List.of("scheduled", "active", "ended", "releasing", "released")),
+                query.getString("source"),
+                query.getString("destination"),
+                query.getTimeS("from", Long.MIN_VALUE),
+                query.getTimeS("to", Long.MAX_VALUE));
+    }
+
+    boolean matches(Reservation reservation, long nowS) {
+        return matchesValue(outcome, ReservationDocuments.getOutcome(reservation))
+                && matchesValue(state, ReservationDocuments.getState(reservation, nowS))
+                && matchesValue(source, reservation.getSource())
+                && matchesValue(destination, reservation.getDestination())
+                && reservation.getEndS() > fromS
+                && reservation.getStartS() < toS;
+    }
+
+    private static boolean matchesValue(String expected, String actual) {
+        return expected.isEmpty() || expected.equals(actual);
+    }
+}

@@ -1,0 +1,148 @@
+package io.bwbroker.node.api.routes;
+
+import static io.bwbroker.node.api.Route.Access.OPERATOR;
+
+import io.bwbroker.core.DomainView;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Reply;
+import io.bwbroker.core.ledger.History;
+import io.bwbroker.node.api.ApiContext;
+import io.bwbroker.node.api.Call;
+import io.bwbroker.node.api.Query;
+import io.bwbroker.node.api.Route;
+import io.bwbroker.node.api.RouteTable;
+import io.bwbroker.node.api.json.ConfigDocuments;
+import io.bwbroker.node.api.json.Json.FieldWriter;
+import io.bwbroker.node.api.json.RecordDocuments;
+import io.bwbroker.node.api.listing.LineSource;
+import io.bwbroker.node.api.listing.Listings;
+import io.bwbroker.node.api.listing.RowCursor;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.LedgerEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** The operator calls that return newline-delimited JSON. */
+public final class ListingRoutes {
+    private static final long DEFAULT_CALENDAR_SPAN_S = Duration.ofDays(1).toSeconds();
+    private static final int DEFAULT_STEP_COUNT = 96;
+    private static final int MAX_STEP_COUNT = 2_000;
+
+    private final ApiContext context;
+    private final Listings listings;
+
+    public ListingRoutes(ApiContext context, Listings listings) {
+        this.context = context;
+        this.listings = listings;
+    }
+
+    public void addTo(RouteTable routes) {
+        addRoute(routes, "links", call -> listView(call, DomainView::listLinks, RecordDocuments::writeLinkLoad));
+        addRoute(routes, "holds", call -> listView(call, DomainView::listHolds, RecordDocuments::writeHold));
+        addRoute(
+                routes,
+                "allocations",
+                call -> listHistory(call, RowCursor::ofAllocations, RecordDocuments::writeAllocation));
+        addRoute(
+                routes,
+                "decisions",
+                call -> listSequence(call, History::scanDecisions, Decision::getSeq, RecordDocuments::writeDecision));
+        addRoute(
+                routes,
+                "charges",
+                call -> listSequence(call, History::scanCharges, LedgerEntry::getSeq, RecordDocuments::writeCharge));
+        addRoute(
+                routes,
+                "credits",
+                call -> listSequence(call, History::scanCredits, LedgerEntry::getSeq, RecordDocuments::writeCredit));
+        addRoute(
+                routes,
+                "changes",
+                call -> listSequence(
+                        call, History::scanConfigChanges, ConfigChangeEntry::getSeq, ConfigDocuments::writeChange));
+        addRoute(
+                routes,
+                "maintenance",
+                call -> listView(
+                        call, view -> view.getConfig().getMaintenanceWindowsList(), ConfigDocuments::writeWindow));
+        addRoute(
+                routes,
+                "tokens",
+                call -> listView(
+                        call, view -> view.getConfig().getCredentialsList(), ConfigDocuments::writeCredential));
+        addRoute(routes, "links/{id}/calendar", this::listCalendar);
+        addRoute(routes, "neighbours", this::listNeighbours);
+    }
+
+    private static void addRoute(RouteTable routes, String name, Consumer<Call> handler) {
+        routes.add(new Route("GET", "/v1/domain/" + name, OPERATOR, handler));
+    }
+
+    private void listCalendar(Call call) {
+        String linkId = call.getParameter();
+        Query query = call.parseQuery();
+        long fromS = query.getTimeS("from", context.broker().getLocalView().getTimeMs() / 1_000);
+        long toS = query.getTimeS("to", fromS + DEFAULT_CALENDAR_SPAN_S);
+        int stepCount = (int) query.getInteger("steps", 1, MAX_STEP_COUNT, DEFAULT_STEP_COUNT);
+        if (toS <= fromS) {
+            throw new InvalidInputException("to", "must be after from");
+        }
+        call.read(
+                view -> Optional.ofNullable(view.listCalendarSteps(linkId, fromS, toS, stepCount)),
+                steps -> streamList(
+                        call,
+                        steps.orElseThrow(() -> new InvalidInputException(
+                                Reply.Kind.NOT_FOUND, "id", "this domain owns no link " + linkId)),
+                        RecordDocuments::writeCalendarStep,
+                        stepCount));
+    }
+
+    private void listNeighbours(Call call) {
+        this.<Map.Entry<String, Boolean>>listView(
+                call,
+                _ -> List.copyOf(new TreeMap<>(context.neighbours().getConnectionStates()).entrySet()),
+                (json, state) -> {
+                    json.writeStringField("domain", state.getKey());
+                    json.writeBooleanField("connected", state.getValue());
+                });
+    }
+
+    private <T> void listView(Call call, Function<DomainView, List<T>> query, FieldWriter<T> writer) {
+        long limit = parseLimit(call);
+        call.read(query, rows -> streamList(call, rows, writer, limit));
+    }
+
+    private <T> void streamList(Call call, List<T> rows, FieldWriter<T> writer, long limit) {
+        listings.streamSource(call, Listings.NDJSON, new LineSource<>(RowCursor.ofList(rows), writer, limit));
+    }
+
+    private <T> void listSequence(
+            Call call, RowCursor.SeqScan<T> scan, ToLongFunction<T> getSeq, FieldWriter<T> writer) {
+        long afterSeq = call.parseQuery().getInteger("after", Long.MIN_VALUE, Long.MAX_VALUE, 0);
+        listHistory(call, (history, _) -> RowCursor.ofSequence(history, scan, getSeq, afterSeq), writer);
+    }
+
+    /** {@code createCursor} receives the domain's time in seconds. */
+    private <T> void listHistory(
+            Call call, BiFunction<History, Long, RowCursor<T>> createCursor, FieldWriter<T> writer) {
+        long limit = parseLimit(call);
+        call.<Long>callBrokerInline(
+                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                nowMs -> listings.streamSnapshot(
+                        call,
+                        Listings.NDJSON,
+                        history -> new LineSource<>(createCursor.apply(history, nowMs / 1_000), writer, limit)));
+    }
+
+    private static long parseLimit(Call call) {
+        return call.parseQuery().getInteger("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+}

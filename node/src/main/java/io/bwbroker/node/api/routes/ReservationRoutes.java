@@ -1,0 +1,122 @@
+package io.bwbroker.node.api.routes;
+
+import static io.bwbroker.node.api.Route.Access.CUSTOMER;
+
+import io.bwbroker.core.BrokerService;
+import io.bwbroker.core.Reply;
+import io.bwbroker.node.api.ApiContext;
+import io.bwbroker.node.api.Call;
+import io.bwbroker.node.api.Route;
+import io.bwbroker.node.api.RouteTable;
+import io.bwbroker.node.api.http.Response;
+import io.bwbroker.node.api.json.ReservationDocuments;
+import io.bwbroker.node.api.json.ReservationRequests;
+import io.bwbroker.node.api.listing.Listings;
+import io.bwbroker.node.api.listing.ReservationPage;
+import io.bwbroker.node.api.listing.ReservationQuery;
+import io.bwbroker.node.api.metrics.ApiCounters;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.function.Consumer;
+
+/** The calls of customers. */
+public final class ReservationRoutes {
+    private static final String RESERVATION_PATTERN = "/v1/reservations/{request_id}";
+
+    private final BrokerService broker;
+    private final String domain;
+    private final ApiCounters counters;
+    private final Listings listings;
+
+    public ReservationRoutes(ApiContext context, ApiCounters counters, Listings listings) {
+        this.broker = context.broker();
+        this.domain = context.config().domain();
+        this.counters = counters;
+        this.listings = listings;
+    }
+
+    public void addTo(RouteTable routes) {
+        routes.add(new Route("PUT", RESERVATION_PATTERN, CUSTOMER, this::putReservation));
+        routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
+        routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
+        routes.add(new Route("POST", "/v1/quotes", CUSTOMER, this::createQuote));
+        routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations));
+    }
+
+    private void putReservation(Call call) {
+        String requestId = call.getParameter();
+        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
+        call.<Reservation>callBroker(
+                callback -> broker.reserve(getCustomer(call), requestId, request, callback), reservation -> {
+                    counters.countSetup(reservation, call.getElapsedNanos());
+                    int status = switch (ReservationDocuments.getOutcome(reservation)) {
+                        case ReservationDocuments.CONFIRMED -> 201;
+                        case ReservationDocuments.REFUSED -> 409;
+                        default -> 202;
+                    };
+                    sendDocument(call, status, reservation);
+                });
+    }
+
+    private void getReservation(Call call) {
+        fetchReservation(call, reservation -> sendDocument(call, 200, reservation));
+    }
+
+    private void releaseReservation(Call call) {
+        String requestId = call.getParameter();
+        call.<Reservation>callBroker(
+                callback -> broker.release(getCustomer(call), requestId, callback),
+                reservation -> sendDocument(
+                        call, reservation.getPhase() == Reservation.Phase.RELEASED ? 200 : 202, reservation),
+                failure -> {
+                    if (failure.kind() == Reply.Kind.CONFLICT) {
+                        fetchReservation(call, reservation -> resolveReleaseConflict(call, reservation, failure));
+                    } else {
+                        call.fail(failure);
+                    }
+                });
+    }
+
+    /** A reservation that was confirmed between the two broker calls can now be released. */
+    private void resolveReleaseConflict(Call call, Reservation reservation, Reply.Failure<?> conflict) {
+        if (ReservationDocuments.getOutcome(reservation).equals(ReservationDocuments.CONFIRMED)) {
+            call.retry(Response.createProblem(503, conflict.detail()));
+        } else {
+            sendDocument(call, 409, reservation);
+        }
+    }
+
+    private void createQuote(Call call) {
+        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
+        call.<Reservation>callBroker(
+                callback -> broker.quote(getCustomer(call), request, callback),
+                quote -> call.respond(Response.createJson(200, json -> ReservationDocuments.writeQuote(json, quote))));
+    }
+
+    private void listReservations(Call call) {
+        ReservationQuery query = ReservationQuery.parse(call.parseQuery());
+        String customer = getCustomer(call);
+        call.<Long>callBrokerInline(
+                callback -> broker.awaitReservationListing(customer, callback),
+                nowMs -> listings.streamSnapshot(
+                        call,
+                        HttpHeaderValues.APPLICATION_JSON,
+                        history -> new ReservationPage(history, domain, customer, query, nowMs / 1_000)));
+    }
+
+    private void fetchReservation(Call call, Consumer<Reservation> onFound) {
+        String requestId = call.getParameter();
+        call.callBroker(callback -> broker.getReservation(getCustomer(call), requestId, callback), onFound);
+    }
+
+    private void sendDocument(Call call, int status, Reservation reservation) {
+        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        call.respond(Response.createJson(
+                status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS)));
+    }
+
+    private static String getCustomer(Call call) {
+        return call.getCredential().getCustomer();
+    }
+}

@@ -1,0 +1,1023 @@
+openapi: 3.1.0
+info:
+  title: bwbroker
+  version: "1"
+  description: |
+    Reserves bandwidth across independently run networks. Any node of a domain accepts any call, over HTTP/1.1 or
+    HTTP/2 with TLS, and a follower forwards it to the leader. Every response has the header `Broker-Leader` with the
+    leader's URL when the node knows it. Bandwidth is in Mbps and money in micros. Intervals are `[start, end)`.
+    In a request, a null field counts as absent, and an unknown field is an error.
+security:
+  - bearer: []
+tags:
+  - {name: customer, description: Needs a customer token of the domain that owns the source site.}
+  - {name: operator, description: "Needs an operator token, and concerns the called domain only."}
+  - {name: general, description: "Open to both kinds of token, or needs none."}
+paths:
+  /v1/reservations/{request_id}:
+    parameters: [{$ref: "#/components/parameters/RequestId"}]
+    put:
+      operationId: putReservation
+      tags: [customer]
+      summary: Set up a reservation
+      description: |
+        The origin remembers the request ID forever, so repeating the call returns the original outcome. Cancelling
+        the call does not cancel the setup.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReservationRequest"}}}
+      responses:
+        "201":
+          description: Confirmed. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "202":
+          description: Pending after 5 s. Repeat the call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "409":
+          description: Refused. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "421":
+          description: The source site belongs to another domain.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The request ID was used with different parameters.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getReservation
+      tags: [customer]
+      summary: Get a reservation
+      responses:
+        "200":
+          description: The reservation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "404":
+          description: The customer has no such request ID here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: releaseReservation
+      tags: [customer]
+      summary: Release the rest of a confirmed reservation
+      responses:
+        "200":
+          description: Every domain has released it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "202":
+          description: The release is still under way after 5 s.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "404":
+          description: The customer has no such request ID here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The reservation is pending or refused.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reservations:
+    get:
+      operationId: listReservations
+      tags: [customer]
+      summary: List the caller's reservations by request ID
+      description: |
+        A call examines at most 20,000 reservations, so a filtered page may be short or empty. Continue until `next`
+        is null.
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The next of the previous page."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}, description: "The page size."}
+        - {name: outcome, in: query, schema: {$ref: "#/components/schemas/Outcome"}, description: "Only this outcome."}
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}, description: "Only this state."}
+        - {name: source, in: query, schema: {type: string}, description: "Only from this site."}
+        - {name: destination, in: query, schema: {type: string}, description: "Only to this site."}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only ending after this."}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only starting before this."}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReservationPage"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/quotes:
+    post:
+      operationId: createQuote
+      tags: [customer]
+      summary: Get the route and price without holding anything
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReservationRequest"}}}
+      responses:
+        "200":
+          description: What a setup would give now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}
+        "421":
+          description: The source site belongs to another domain.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/directory:
+    get:
+      operationId: getDirectory
+      tags: [general]
+      summary: Get the public directory
+      responses:
+        "200":
+          description: The domains, links and sites.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Directory"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [general]
+      summary: Describe the called node
+      security: []
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [general]
+      summary: Get the called node's metrics
+      security: []
+      responses:
+        "200":
+          description: Prometheus text.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      tags: [general]
+      summary: Get this document
+      security: []
+      responses:
+        "200":
+          description: This document.
+          content: {application/yaml: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/links:
+    get:
+      operationId: listLinks
+      tags: [operator]
+      summary: List the links with their peak load from now on
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LinkLoad"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/holds:
+    get:
+      operationId: listHolds
+      tags: [operator]
+      summary: List the tentative holds
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Hold"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/allocations:
+    get:
+      operationId: listAllocations
+      tags: [operator]
+      summary: List the committed reservations that are not ended or released
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Allocation"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/decisions:
+    get:
+      operationId: listDecisions
+      tags: [operator]
+      summary: List the admit and refuse decisions
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Decision"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/charges:
+    get:
+      operationId: listCharges
+      tags: [operator]
+      summary: List the charges
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Charge"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/credits:
+    get:
+      operationId: listCredits
+      tags: [operator]
+      summary: List the credits
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Credit"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/changes:
+    get:
+      operationId: listChanges
+      tags: [operator]
+      summary: List the configuration changes
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/neighbours:
+    get:
+      operationId: listNeighbours
+      tags: [operator]
+      summary: List the leader's sessions with neighbours
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Neighbour"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/links/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    patch:
+      operationId: setCapacity
+      tags: [operator]
+      summary: Change the capacity of a link or site
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CapacityRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: Committed plus held load would exceed the capacity.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: addLink
+      tags: [operator]
+      summary: Add an inter-domain link that this domain owns
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+        "409":
+          description: The ID is in use.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/links/{id}/calendar:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: listCalendar
+      tags: [operator]
+      summary: List a link's peak load in equal parts of an interval
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Default: now."}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Default: a day after from."}
+        - {name: steps, in: query, schema: {type: integer, minimum: 1, maximum: 2000, default: 96}, description: "The most parts."}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/CalendarStep"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/sites/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: addSite
+      tags: [operator]
+      summary: Add a site and its access link
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CapacityRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
+        "409":
+          description: The ID is in use.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/terms:
+    get:
+      operationId: getTerms
+      tags: [operator]
+      summary: Get the prices, admission rules and refund tiers
+      responses:
+        "200":
+          description: The terms.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setTerms
+      tags: [operator]
+      summary: Replace the terms
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/maintenance:
+    get:
+      operationId: listMaintenanceWindows
+      tags: [operator]
+      summary: List the maintenance windows
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/MaintenanceWindow"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/maintenance/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: putMaintenanceWindow
+      tags: [operator]
+      summary: Lower a link's capacity for an interval
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceWindow"}}}
+        "409":
+          description: Committed plus held load would exceed the capacity.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeMaintenanceWindow
+      tags: [operator]
+      summary: Remove a maintenance window
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/tokens:
+    get:
+      operationId: listTokens
+      tags: [operator]
+      summary: List the IDs of the valid tokens
+      parameters:
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Token"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      tags: [operator]
+      summary: Create a token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201":
+          description: The only response that shows the token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+        "409":
+          description: The ID is in use.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/tokens/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    delete:
+      operationId: revokeToken
+      tags: [operator]
+      summary: Revoke a token
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: It is the last operator token.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/descriptor:
+    get:
+      operationId: getDescriptor
+      tags: [operator]
+      summary: Get what this domain publishes
+      responses:
+        "200":
+          description: The descriptor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/descriptors/{domain}:
+    parameters: [{$ref: "#/components/parameters/Domain"}]
+    put:
+      operationId: putDescriptor
+      tags: [operator]
+      summary: Import or replace another domain's descriptor
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/nodes/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: setNodeAddress
+      tags: [operator]
+      summary: Change a node's published address
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AddressRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NodeAddress"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/ca-certificates:
+    put:
+      operationId: setCaCertificates
+      tags: [operator]
+      summary: Replace the published CA certificates
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CaCertificates"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CaCertificates"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/leader-transfer:
+    post:
+      operationId: transferLeadership
+      tags: [operator]
+      summary: Hand leadership to a follower
+      responses:
+        "202":
+          description: The transfer has begun. The body describes the old leader.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "409":
+          description: The domain has one node.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    RequestId:
+      name: request_id
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    Domain: {name: domain, in: path, required: true, schema: {type: string}}
+    AfterSeq: {name: after, in: query, schema: {type: integer, default: 0}, description: Only a greater seq.}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "The most lines; default: all."}
+  responses:
+    Problem:
+      description: |
+        400 invalid, 401 no valid token, 403 the wrong kind of token, 404 unknown, 405 the wrong method, 408 too slow,
+        413, 414 and 431 too large. Nothing is recorded. 500 is a defect of the node.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Retry:
+      description: No outcome is known. Repeat the call, with the same request ID.
+      headers:
+        Retry-After: {required: true, schema: {type: integer}, description: Seconds to wait.}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Time: {type: string, format: date-time, pattern: "T\\d\\d:\\d\\d:\\d\\dZ$", description: "UTC, whole seconds."}
+    RequestTime: {type: string, format: date-time, description: RFC 3339 with an offset. Fractions are dropped.}
+    Outcome: {type: string, enum: [pending, confirmed, refused]}
+    State: {type: string, enum: [scheduled, active, ended, releasing, released]}
+    Problem:
+      type: object
+      description: RFC 9457 problem details.
+      additionalProperties: false
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer, format: int64}
+        detail: {type: string}
+        field: {type: string, description: "The offending field or parameter."}
+    ReservationRequest:
+      type: object
+      description: Needs duration_s or end, and either extends or all of source, destination and mbps.
+      additionalProperties: false
+      properties:
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        duration_s: {type: integer, format: int64}
+        start:
+          $ref: "#/components/schemas/RequestTime"
+          description: "Default: now. From 15 minutes ago to two years ahead."
+        end: {$ref: "#/components/schemas/RequestTime", description: "Replaces duration_s."}
+        path:
+          type: array
+          items: {type: string}
+          description: "Inter-domain link IDs in order. Default: the origin routes."
+        max_price_micros: {type: integer, format: int64}
+        extends:
+          type: string
+          description: "A request ID. Continues that reservation from its end, with its path and bandwidth."
+        diverse_from:
+          type: string
+          description: "A request ID. Avoids the inter-domain links and transit domains of that reservation."
+        diverse_from_path:
+          type: array
+          items: {type: string}
+          description: "As diverse_from, for a path from the same source that is not booked."
+        protectable: {type: boolean, description: "Route so that a second, diverse path remains."}
+    Reservation:
+      type: object
+      additionalProperties: false
+      required:
+        [reservation_id, request_id, outcome, source, destination, mbps, start, end, path, hops, total_micros, created_at]
+      properties:
+        reservation_id: {type: string, description: "ORIGIN/CUSTOMER/REQUEST_ID."}
+        request_id: {type: string}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        state: {$ref: "#/components/schemas/State", description: "Present if confirmed."}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        path: {type: array, items: {type: string}, description: "Empty while pending."}
+        hops:
+          type: array
+          items: {$ref: "#/components/schemas/Hop"}
+          description: "In path order. Empty while pending; the last attempt if refused."
+        total_micros: {type: integer, format: int64, description: "0 unless confirmed or available."}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+        earlier_refusals:
+          type: array
+          items: {$ref: "#/components/schemas/Refusal"}
+          description: "The refusals that the origin routed around."
+        credit_micros: {type: integer, format: int64, description: "The sum of the credits, once releasing."}
+        released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
+        extends: {type: string}
+        diverse_from: {type: string}
+        created_at: {$ref: "#/components/schemas/Time", description: "When the origin first received the request."}
+    Quote:
+      type: object
+      additionalProperties: false
+      required: [available, source, destination, mbps, start, end, path, hops, total_micros]
+      properties:
+        available: {type: boolean}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        path: {type: array, items: {type: string}}
+        hops: {type: array, items: {$ref: "#/components/schemas/Hop"}, description: "In path order."}
+        total_micros: {type: integer, format: int64, description: "0 unless confirmed or available."}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+        earlier_refusals:
+          type: array
+          items: {$ref: "#/components/schemas/Refusal"}
+          description: "The refusals that the origin routed around."
+    Hop:
+      type: object
+      additionalProperties: false
+      required: [domain, decision]
+      properties:
+        domain: {type: string}
+        decision: {type: string, enum: [admit, refuse]}
+        charge_micros: {type: integer, format: int64, description: "Absent in a refusal."}
+        credit_micros: {type: integer, format: int64, description: "Present once a release has begun."}
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [reason, domain, detail]
+      properties:
+        reason: {type: string, enum: [capacity, policy, price, no_route, unreachable, timeout]}
+        domain: {type: string}
+        link: {type: string}
+        rule: {type: string, description: "The admission rule that refused."}
+        detail: {type: string}
+    ReservationPage:
+      type: object
+      additionalProperties: false
+      required: [reservations, next]
+      properties:
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+        next: {type: [string, "null"], description: "The after parameter of the next page."}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [node, domain, role, leader, ready, term]
+      properties:
+        node: {type: string}
+        domain: {type: string}
+        role: {type: string, enum: [leader, follower, candidate, recovering]}
+        leader: {type: [string, "null"], description: "The leader's node ID."}
+        ready: {type: boolean, description: "The node leads, or has caught up with the leader."}
+        term: {type: integer, format: int64}
+    Directory:
+      type: object
+      additionalProperties: false
+      required: [currency, domains, links, sites]
+      properties:
+        currency: {type: string}
+        domains: {type: array, items: {$ref: "#/components/schemas/DirectoryDomain"}}
+        links: {type: array, items: {$ref: "#/components/schemas/DirectoryLink"}}
+        sites: {type: array, items: {$ref: "#/components/schemas/DirectorySite"}}
+    DirectoryDomain:
+      type: object
+      additionalProperties: false
+      required: [id, nodes, ca_certificates]
+      properties:
+        id: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/DirectoryNode"}}
+        ca_certificates: {type: array, items: {type: string}, description: "PEM."}
+    DirectoryNode:
+      type: object
+      additionalProperties: false
+      required: [id, url]
+      properties:
+        id: {type: string}
+        url: {type: string}
+    DirectoryLink:
+      type: object
+      additionalProperties: false
+      required: [id, a, b, owner, one_way]
+      properties:
+        id: {type: string}
+        a: {type: string}
+        b: {type: string}
+        owner: {type: string}
+        one_way: {type: boolean}
+    DirectorySite:
+      type: object
+      additionalProperties: false
+      required: [id, domain]
+      properties:
+        id: {type: string}
+        domain: {type: string}
+    LinkLoad:
+      type: object
+      additionalProperties: false
+      required: [id, capacity_mbps, peak_committed_mbps, peak_total_mbps]
+      properties:
+        id: {type: string}
+        capacity_mbps: {type: integer, format: int64}
+        peak_committed_mbps: {type: integer, format: int64}
+        peak_total_mbps: {type: integer, format: int64, description: "Committed plus held."}
+    CalendarStep:
+      type: object
+      additionalProperties: false
+      required: [time, committed_mbps, total_mbps]
+      properties:
+        time: {$ref: "#/components/schemas/Time", description: "The step lasts until the next one."}
+        committed_mbps: {type: integer, format: int64}
+        total_mbps: {type: integer, format: int64, description: "Committed plus held."}
+    Hold:
+      type: object
+      additionalProperties: false
+      required: [reservation_id, links, mbps, start, end, age_ms]
+      properties:
+        reservation_id: {type: string}
+        links: {type: array, items: {type: string}, description: "The links of the path that this domain owns."}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        age_ms: {type: integer, format: int64}
+    Allocation:
+      type: object
+      additionalProperties: false
+      required: [reservation_id, links, mbps, start, end]
+      properties:
+        reservation_id: {type: string}
+        links: {type: array, items: {type: string}, description: "The links of the path that this domain owns."}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    Decision:
+      type: object
+      additionalProperties: false
+      required: [seq, reservation_id, attempt, decision, reason, time]
+      properties:
+        seq: {type: integer, format: int64}
+        reservation_id: {type: string}
+        attempt: {type: string, description: "ORIGIN/TERM/SEQUENCE."}
+        decision: {type: string, enum: [admit, refuse]}
+        reason: {type: [string, "null"], description: "A refusal's reason, or probe for an admit that held nothing."}
+        detail: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+    Charge:
+      type: object
+      additionalProperties: false
+      required: [seq, reservation_id, amount_micros, payer, downstream_micros, downstream_domain, time, billing_time]
+      properties:
+        seq: {type: integer, format: int64}
+        reservation_id: {type: string}
+        amount_micros: {type: integer, format: int64, description: "This domain's price."}
+        payer: {type: string, description: "The upstream domain, or the customer at the origin."}
+        downstream_micros: {type: integer, format: int64, description: "What this domain owes downstream_domain."}
+        downstream_domain: {type: [string, "null"], description: "Null in the last domain."}
+        time: {$ref: "#/components/schemas/Time", description: "When this domain wrote the record."}
+        billing_time:
+          $ref: "#/components/schemas/Time"
+          description: "Assigns the billing period. Equal in every domain."
+    Credit:
+      type: object
+      additionalProperties: false
+      required: [seq, reservation_id, amount_micros, payee, downstream_micros, downstream_domain, time, billing_time]
+      properties:
+        seq: {type: integer, format: int64}
+        reservation_id: {type: string}
+        amount_micros: {type: integer, format: int64, description: "This domain's refund."}
+        payee: {type: string, description: "The upstream domain, or the customer at the origin."}
+        downstream_micros: {type: integer, format: int64, description: "What downstream_domain refunds."}
+        downstream_domain: {type: [string, "null"], description: "Null in the last domain."}
+        time: {$ref: "#/components/schemas/Time", description: "When this domain wrote the record."}
+        billing_time:
+          $ref: "#/components/schemas/Time"
+          description: "Assigns the billing period. Equal in every domain."
+    Change:
+      type: object
+      additionalProperties: false
+      required: [seq, actor, time, change]
+      properties:
+        seq: {type: integer, format: int64}
+        actor: {type: string, description: "The ID of the operator's token."}
+        time: {$ref: "#/components/schemas/Time"}
+        change: {type: object, description: "One field, such as set_capacity or set_terms, with the new value."}
+    Neighbour:
+      type: object
+      additionalProperties: false
+      required: [domain, connected]
+      properties:
+        domain: {type: string}
+        connected: {type: boolean}
+    CapacityRequest:
+      type: object
+      additionalProperties: false
+      required: [capacity_mbps]
+      properties:
+        capacity_mbps: {type: integer, format: int64}
+    Capacity:
+      type: object
+      additionalProperties: false
+      required: [id, capacity_mbps]
+      properties:
+        id: {type: string}
+        capacity_mbps: {type: integer, format: int64}
+    LinkRequest:
+      type: object
+      additionalProperties: false
+      required: [a, b, capacity_mbps]
+      properties:
+        a: {type: string}
+        b: {type: string}
+        one_way: {type: boolean}
+        capacity_mbps: {type: integer, format: int64}
+    MaintenanceRequest:
+      type: object
+      additionalProperties: false
+      required: [link, start, end, capacity_mbps]
+      properties:
+        link: {type: string}
+        start: {$ref: "#/components/schemas/RequestTime"}
+        end: {$ref: "#/components/schemas/RequestTime"}
+        capacity_mbps: {type: integer, format: int64}
+    MaintenanceWindow:
+      type: object
+      additionalProperties: false
+      required: [id, link, start, end, capacity_mbps]
+      properties:
+        id: {type: string}
+        link: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        capacity_mbps: {type: integer, format: int64}
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        id: {type: string, description: "Default: a random one."}
+        customer: {type: string, description: "Omit it for an operator token."}
+    Token:
+      type: object
+      additionalProperties: false
+      required: [id, customer]
+      properties:
+        id: {type: string}
+        customer: {type: [string, "null"], description: "Null for an operator token."}
+    NewToken:
+      type: object
+      additionalProperties: false
+      required: [id, customer, token]
+      properties:
+        id: {type: string}
+        customer: {type: [string, "null"]}
+        token: {type: string}
+    Removal:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {type: string}
+    Terms:
+      type: object
+      additionalProperties: false
+      properties:
+        pricing: {$ref: "#/components/schemas/Pricing"}
+        admission: {$ref: "#/components/schemas/Admission"}
+        refund_tiers:
+          type: array
+          items: {$ref: "#/components/schemas/RefundTier"}
+          description: "Empty refunds all unused time."
+    Pricing:
+      type: object
+      additionalProperties: false
+      properties:
+        setup_fee_micros: {type: integer, format: int64}
+        micros_per_gbps_hour: {type: integer, format: int64}
+        rates:
+          type: array
+          items: {$ref: "#/components/schemas/Rate"}
+          description: "The first rate that matches a second prices it."
+        time_zone: {type: string, description: "The IANA zone of the rates. Empty means UTC."}
+    Rate:
+      type: object
+      additionalProperties: false
+      properties:
+        neighbour: {type: string, description: "The paying upstream domain. Empty matches all."}
+        from: {type: string, description: "HH:MM."}
+        to: {type: string, description: "HH:MM."}
+        micros_per_gbps_hour: {type: integer, format: int64}
+    Admission:
+      type: object
+      additionalProperties: false
+      properties:
+        max_request_mbps: {type: integer, format: int64}
+        max_duration_s: {type: integer, format: int64}
+        denied_customers: {type: array, items: {type: string}}
+        denied_origins: {type: array, items: {type: string}}
+        rules: {type: array, items: {$ref: "#/components/schemas/AdmissionRule"}}
+        max_holds_per_neighbour: {type: integer, format: int64}
+        max_held_mbps_per_neighbour: {type: integer, format: int64}
+    AdmissionRule:
+      type: object
+      additionalProperties: false
+      required: [name, expression]
+      properties:
+        name: {type: string}
+        expression: {type: string, description: "CEL. A request is refused unless it is true."}
+    RefundTier:
+      type: object
+      additionalProperties: false
+      properties:
+        min_notice_s: {type: integer, format: int64}
+        refund_percent: {type: integer, format: int64}
+    Descriptor:
+      type: object
+      additionalProperties: false
+      required: [format_version, id, currency, nodes, ca_certificates]
+      properties:
+        format_version: {type: integer, format: int64}
+        id: {type: string}
+        currency: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}}
+        ca_certificates: {type: array, items: {type: string}, description: "PEM."}
+        links:
+          type: array
+          items: {$ref: "#/components/schemas/DescriptorLink"}
+          description: "The links that the domain owns."
+        sites: {type: array, items: {type: string}}
+    DescriptorLink:
+      type: object
+      additionalProperties: false
+      required: [id, a, b]
+      properties:
+        id: {type: string}
+        a: {type: string}
+        b: {type: string}
+        one_way: {type: boolean}
+    AddressRequest:
+      type: object
+      additionalProperties: false
+      required: [host, api_port, peer_port]
+      properties:
+        host: {type: string}
+        api_port: {type: integer, format: int64}
+        peer_port: {type: integer, format: int64}
+    NodeAddress:
+      type: object
+      additionalProperties: false
+      required: [id, host, api_port, peer_port]
+      properties:
+        id: {type: string}
+        host: {type: string}
+        api_port: {type: integer, format: int64}
+        peer_port: {type: integer, format: int64}
+    CaCertificates:
+      type: object
+      additionalProperties: false
+      required: [certificates]
+      properties:
+        certificates: {type: array, items: {type: string}, description: "PEM."}
