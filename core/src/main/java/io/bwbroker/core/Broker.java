@@ -70,6 +70,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 : leadership.context.scheduler().runTimers();
     }
 
+    /** Returns what {@link #runTimers} would, without running anything. */
+    public long getTimerDelayMs() {
+        return leadership == null ? Long.MAX_VALUE : leadership.context.scheduler().getTimerDelayMs();
+    }
+
     @Override
     public void restore() {
         state = new DomainState(domainId, store, environment::onConfigCommitted);

@@ -78,16 +78,18 @@ public final class Scheduler {
         }
     }
 
-    /** Runs the timers that are due, and returns the milliseconds until the next one. */
+    /** Returns the milliseconds until the next timer is due, or {@code Long.MAX_VALUE}. */
+    public long getTimerDelayMs() {
+        return timers.isEmpty() ? Long.MAX_VALUE : Math.max(0, timers.element().dueMs - getNowMs());
+    }
+
+    /** Runs the timers that are due, and returns {@link #getTimerDelayMs}. */
     public long runTimers() {
         long nowMs = getNowMs();
-        for (Timer timer = timers.peek(); timer != null; timer = timers.peek()) {
-            if (timer.dueMs > nowMs) {
-                return timer.dueMs - nowMs;
-            }
+        while (!timers.isEmpty() && timers.element().dueMs <= nowMs) {
             timers.remove().action.run();
             runTasks();
         }
-        return Long.MAX_VALUE;
+        return getTimerDelayMs();
     }
 }
