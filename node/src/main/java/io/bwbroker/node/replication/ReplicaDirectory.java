@@ -1,0 +1,141 @@
+package io.bwbroker.node.replication;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.bwbroker.node.replication.log.SegmentedRaftLog;
+import io.bwbroker.node.storage.CorruptDataException;
+import io.bwbroker.node.storage.DurableFiles;
+import io.bwbroker.node.storage.FileMetadataStore;
+import io.bwbroker.node.storage.ReplicaStore;
+import io.bwbroker.node.storage.RocksStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory: its lock, log, store and metadata. */
+public final class ReplicaDirectory implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDirectory.class);
+    private static final String LOCK_FILE = "lock";
+    private static final String METADATA_DIRECTORY = "metadata";
+    private static final String LOG_DIRECTORY = "log";
+    private static final String STORE_DIRECTORY = "store";
+    private static final String DAMAGED_DIRECTORY = "damaged";
+
+    private final ReplicaStorage storage;
+    private final Closer resources;
+
+    private ReplicaDirectory(ReplicaStorage storage, Closer resources) {
+        this.storage = storage;
+        this.resources = resources;
+    }
+
+    /**
+     * Writes the initial state of a member of a new group. Never call it for a member that has lost its disk: that one
+     * starts on an empty directory.
+     *
+     * @throws IllegalStateException if {@code dataDirectory} is already initialized
+     */
+    public static void initialize(Path dataDirectory) {
+        Path metadataDirectory = dataDirectory.resolve(METADATA_DIRECTORY);
+        if (Files.exists(metadataDirectory)) {
+            throw new IllegalStateException("data directory " + dataDirectory + " is already initialized");
+        }
+        try (FileMetadataStore metadata = FileMetadataStore.open(metadataDirectory)) {
+            RaftReplica.initializeMetadata(metadata);
+        }
+    }
+
+    /**
+     * Locks and opens {@code dataDirectory}. Damaged data is moved to the subdirectory {@code damaged}, and the replica
+     * then recovers from its peers.
+     *
+     * @throws IllegalStateException if another process uses the directory
+     * @throws CorruptDataException if the data is damaged and {@code memberCount} is 1
+     */
+    public static ReplicaDirectory open(Path dataDirectory, int memberCount, Executor stateThread) {
+        try {
+            try {
+                return openParts(dataDirectory, stateThread, false);
+            } catch (CorruptDataException exception) {
+                if (memberCount == 1) {
+                    throw new CorruptDataException(
+                            "data directory " + dataDirectory + " is damaged, and a single-node domain has no peer to"
+                                    + " recover it from: " + exception.getMessage(),
+                            exception);
+                }
+                LOGGER.error(
+                        "Moving damaged data to {}: {}",
+                        dataDirectory.resolve(DAMAGED_DIRECTORY),
+                        exception.getMessage());
+                return openParts(dataDirectory, stateThread, true);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot open data directory " + dataDirectory + ": " + exception, exception);
+        }
+    }
+
+    /** Returns the parts, which stay open until {@link #close}. */
+    public ReplicaStorage getStorage() {
+        return storage;
+    }
+
+    /** Closes the parts and releases the lock. Close the replica first. */
+    @Override
+    public void close() {
+        try {
+            resources.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static ReplicaDirectory openParts(Path dataDirectory, Executor stateThread, boolean damaged)
+            throws IOException {
+        Closer resources = Closer.create();
+        try {
+            DurableFiles.createDirectories(dataDirectory);
+            FileChannel lockChannel = resources.register(FileChannel.open(
+                    dataDirectory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+            if (lockChannel.tryLock() == null) {
+                throw new IllegalStateException("data directory " + dataDirectory + " is in use by another process");
+            }
+            if (damaged) {
+                moveDamagedData(dataDirectory);
+            }
+            FileMetadataStore metadata = FileMetadataStore.open(dataDirectory.resolve(METADATA_DIRECTORY));
+            resources.register(metadata::close);
+            DurableRaftLog log = SegmentedRaftLog.open(dataDirectory.resolve(LOG_DIRECTORY), stateThread);
+            resources.register(log::close);
+            ReplicaStore store = RocksStore.open(dataDirectory.resolve(STORE_DIRECTORY), stateThread);
+            resources.register(store::close);
+            return new ReplicaDirectory(new ReplicaStorage(log, store, metadata), resources);
+        } catch (IOException | RuntimeException exception) {
+            resources.close();
+            throw exception;
+        }
+    }
+
+    /** Keeps only the latest damaged data, so that repeated damage does not fill the disk. */
+    private static void moveDamagedData(Path dataDirectory) throws IOException {
+        Path damagedDirectory = dataDirectory.resolve(DAMAGED_DIRECTORY);
+        if (Files.exists(damagedDirectory)) {
+            MoreFiles.deleteRecursively(damagedDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        DurableFiles.createDirectories(damagedDirectory);
+        // The metadata goes first: without it the replica recovers, whatever a crash leaves of the rest.
+        for (String name : List.of(METADATA_DIRECTORY, LOG_DIRECTORY, STORE_DIRECTORY)) {
+            if (Files.exists(dataDirectory.resolve(name))) {
+                Files.move(dataDirectory.resolve(name), damagedDirectory.resolve(name));
+                DurableFiles.syncPath(dataDirectory);
+            }
+        }
+    }
+}
