@@ -1,0 +1,138 @@
+package io.bwbroker.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.node.replication.Replica.Role;
+import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults under load. {@code -Dbwbroker.replicationSeeds=N} runs more seeds. */
+class RandomFaultTest {
+    private static final int FAULT_COUNT = 40;
+
+    static LongStream getSeeds() {
+        return LongStream.range(0, Long.getLong("bwbroker.replicationSeeds", 140));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("getSeeds")
+    void membersAgreeAndRecover(long seed) {
+        new Run(seed).execute();
+    }
+
+    @Test
+    void seedReplaysExactly() {
+        assertThat(new Run(4).execute()).isEqualTo(new Run(4).execute()).isNotEqualTo(new Run(11).execute());
+    }
+
+    private static final class Run {
+        private final long seed;
+        private final Random random;
+        private final int memberCount;
+        private final GroupFixture fixture;
+        private final SimulatedGroup<HistoryStateMachine> group;
+        private final List<String> trace = new ArrayList<>();
+        private final SimulatedDisk[] backups;
+        /** The member that lost its disk and has not yet recovered, or -1. */
+        private int lostDiskIndex = -1;
+
+        Run(long seed) {
+            this.seed = seed;
+            random = new Random(Long.hashCode(seed * 0x9E3779B97F4A7C15L));
+            memberCount = 1 + (int) (seed % 7);
+            ReplicaOptions options = GroupFixture.createOptions(
+                    "checkpointIntervalEntries",
+                    20 + random.nextInt(300),
+                    "transferChunkBytes",
+                    1024,
+                    "maxInFlightEntries",
+                    1 + random.nextInt(3),
+                    "lazyReplicationIntervalMs",
+                    random.nextInt(4) == 0 ? 0 : 100,
+                    "reportHighWatermarkEagerly",
+                    random.nextInt(4) == 0);
+            fixture = GroupFixture.startGroup(memberCount, seed, options);
+            group = fixture.group;
+            backups = IntStream.range(0, memberCount).mapToObj(group::copyDisk).toArray(SimulatedDisk[]::new);
+        }
+
+        /** Returns a trace of the run. */
+        List<String> execute() {
+            try {
+                fixture.startLoad(5 + random.nextInt(20));
+                for (int step = 0; step < FAULT_COUNT; step++) {
+                    injectFault();
+                    fixture.scheduler.runFor(random.nextInt(random.nextBoolean() ? 30 : 1000));
+                    trace.add(group.getMessageCount() + " " + fixture.getCommittedCount() + fixture.describeMembers());
+                }
+                removeFaults();
+                fixture.commitEntries(20);
+                fixture.awaitConvergence();
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError(
+                        "seed=" + seed + " memberCount=" + memberCount + " step=" + trace.size(), failure);
+            }
+            trace.add(fixture.history.appliedValues.toString());
+            return trace;
+        }
+
+        private void injectFault() {
+            int index =
+                    group.findLeader() >= 0 && random.nextBoolean() ? group.findLeader() : random.nextInt(memberCount);
+            int peerIndex = random.nextInt(memberCount);
+            switch (random.nextInt(18)) {
+                case 0 -> group.crashMember(index);
+                case 1 -> group.cutPower(index);
+                case 2 -> group.pauseMember(index);
+                case 3 -> group.isolateMember(index);
+                case 4 -> group.blockTraffic(index, peerIndex);
+                case 5 -> group.resetConnection(index, peerIndex);
+                case 6 -> group.setDiskLatency(index, 1 + random.nextInt(80));
+                case 7 -> group.setClockOffset(index, random.nextLong(-36_000_000, 36_000_000));
+                case 8 ->
+                    group.getProcess(index).execute(group.getProcess(index).getReplica()::transferLeadership);
+                case 9 -> IntStream.range(0, memberCount).forEach(group::cutPower);
+                case 10 -> backups[peerIndex] = group.copyDisk(peerIndex);
+                case 11, 12 -> loseDisk(index);
+                case 13, 14 -> group.startAll();
+                default -> removeFaults();
+            }
+        }
+
+        /** Stays within the documented limits: one lost disk at a time, and a rollback only with a witness. */
+        private void loseDisk(int index) {
+            if (lostDiskIndex >= 0 && group.getStatus(lostDiskIndex).role() != Role.RECOVERING) {
+                lostDiskIndex = -1;
+            }
+            if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
+                return;
+            }
+            lostDiskIndex = index;
+            if (random.nextBoolean()) {
+                group.wipeDisk(index);
+                group.startMember(index);
+            } else {
+                removeFaults();
+                group.restoreDisk(index, backups[index]);
+                group.startMember(index);
+                fixture.scheduler.runFor(250);
+            }
+        }
+
+        private void removeFaults() {
+            group.healPartitions();
+            group.startAll();
+            for (int index = 0; index < memberCount; index++) {
+                group.resumeMember(index);
+                group.setDiskLatency(index, 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package io.bwbroker.simulation.replication;
+
+import io.bwbroker.core.StateMachine;
+import io.bwbroker.node.replication.RaftReplica;
+import io.bwbroker.node.replication.Replica;
+import io.bwbroker.node.replication.ReplicaEnvironment;
+import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * One Raft group of production {@link RaftReplica}s on simulated disks and sockets. Given the same seed and the same
+ * calls, a run repeats exactly. Members start stopped, on initialized disks. An exception on a member's state thread
+ * propagates out of the scheduler. Inject faults from the test or from scheduler tasks, not from a state thread.
+ *
+ * @param <M> the state machine, which the factory creates anew for each process
+ */
+public final class SimulatedGroup<M extends StateMachine> {
+    /** The wall clock at virtual time 0: 2027-03-06T18:00:00Z. */
+    public static final long START_TIME_MS = 1_804_356_000_000L;
+
+    private static final long DEFAULT_DISK_LATENCY_NANOS = 1_000_000;
+
+    private final class Member {
+        SimulatedDisk disk = new SimulatedDisk();
+        SimulatedProcess process;
+        M stateMachine;
+        long clockOffsetMs;
+        long diskLatencyNanos = DEFAULT_DISK_LATENCY_NANOS;
+    }
+
+    private final Scheduler scheduler;
+    private final Random random;
+    private final ReplicaOptions options;
+    private final Function<SimulatedProcess, M> stateMachineFactory;
+    private final SimulatedNetwork network;
+    private final List<Member> members = new ArrayList<>();
+
+    public SimulatedGroup(
+            int memberCount,
+            Scheduler scheduler,
+            long seed,
+            ReplicaOptions options,
+            Function<SimulatedProcess, M> stateMachineFactory) {
+        this.scheduler = scheduler;
+        this.random = new Random(seed);
+        this.options = options;
+        this.stateMachineFactory = stateMachineFactory;
+        network = new SimulatedNetwork(memberCount, scheduler, random);
+        for (int index = 0; index < memberCount; index++) {
+            members.add(new Member());
+            RaftReplica.initializeMetadata(members.get(index).disk);
+        }
+    }
+
+    public int getMemberCount() {
+        return members.size();
+    }
+
+    public boolean isRunning(int index) {
+        return getProcess(index) != null && getProcess(index).isRunning();
+    }
+
+    /** Returns the member's latest process, which may have been killed, or null if it never started. */
+    public SimulatedProcess getProcess(int index) {
+        return members.get(index).process;
+    }
+
+    /** Returns the state machine of the member's latest process. */
+    public M getStateMachine(int index) {
+        return members.get(index).stateMachine;
+    }
+
+    public Replica.Status getStatus(int index) {
+        return getProcess(index).getReplica().getStatus();
+    }
+
+    public SimulatedDisk getDisk(int index) {
+        return members.get(index).disk;
+    }
+
+    /** Returns the running member with the role {@code LEADER} in the highest term, or -1. */
+    public int findLeader() {
+        int leaderIndex = -1;
+        for (int index = 0; index < members.size(); index++) {
+            if (isRunning(index)
+                    && getStatus(index).role() == Replica.Role.LEADER
+                    && (leaderIndex < 0
+                            || getStatus(index).term() > getStatus(leaderIndex).term())) {
+                leaderIndex = index;
+            }
+        }
+        return leaderIndex;
+    }
+
+    public long getMessageCount() {
+        return network.getMessageCount();
+    }
+
+    /** Starts every member that is not running. */
+    public void startAll() {
+        IntStream.range(0, members.size()).forEach(this::startMember);
+    }
+
+    /** Starts a process on the member's disk, unless one is running. */
+    public void startMember(int index) {
+        if (isRunning(index)) {
+            return;
+        }
+        Member member = members.get(index);
+        SimulatedProcess process = new SimulatedProcess(
+                index,
+                scheduler,
+                member.disk,
+                () -> START_TIME_MS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()) + member.clockOffsetMs,
+                () -> random.nextLong(member.diskLatencyNanos / 2, member.diskLatencyNanos * 3 / 2));
+        member.process = process;
+        member.stateMachine = stateMachineFactory.apply(process);
+        ReplicaEnvironment environment = new ReplicaEnvironment(
+                members.size(),
+                index,
+                network.attachProcess(process),
+                scheduler::getNowNanos,
+                process::getWallClockMs,
+                new Random(random.nextLong()),
+                process::executeAfterDiskAccess,
+                process::execute);
+        process.start(new RaftReplica(environment, process.getStorage(), member.stateMachine, options));
+    }
+
+    /** Kills the process. Its connections close, and its unsynced log writes survive. */
+    public void crashMember(int index) {
+        if (isRunning(index)) {
+            getProcess(index).kill();
+            network.closeConnections(index);
+        }
+    }
+
+    /** Kills the process without closing its connections, and drops its unsynced log writes. */
+    public void cutPower(int index) {
+        if (isRunning(index)) {
+            getProcess(index).kill();
+        }
+        getDisk(index).truncateLog(getDisk(index).durableEndOffset);
+    }
+
+    public void pauseMember(int index) {
+        getProcess(index).setPaused(true);
+    }
+
+    public void resumeMember(int index) {
+        getProcess(index).setPaused(false);
+    }
+
+    /** Crashes the member and empties its disk. */
+    public void wipeDisk(int index) {
+        restoreDisk(index, new SimulatedDisk());
+    }
+
+    /** Returns a copy of the member's disk, for {@link #restoreDisk}. The member may be running. */
+    public SimulatedDisk copyDisk(int index) {
+        return getDisk(index).copy();
+    }
+
+    /** Crashes the member and replaces its disk with {@code backup}. */
+    public void restoreDisk(int index, SimulatedDisk backup) {
+        crashMember(index);
+        members.get(index).disk = backup.copy();
+    }
+
+    /** Sets the mean duration of the member's background syncs and reads. */
+    public void setDiskLatency(int index, long latencyMs) {
+        members.get(index).diskLatencyNanos = TimeUnit.MILLISECONDS.toNanos(latencyMs);
+    }
+
+    /** Sets how far the member's wall clock is ahead of the true time. */
+    public void setClockOffset(int index, long offsetMs) {
+        members.get(index).clockOffsetMs = offsetMs;
+    }
+
+    /** Blocks one direction between two members until {@link #healPartitions}. */
+    public void blockTraffic(int fromIndex, int toIndex) {
+        network.setBlocked(fromIndex, toIndex, true);
+    }
+
+    /** Blocks both directions between the member and every other one. */
+    public void isolateMember(int index) {
+        for (int peerIndex = 0; peerIndex < members.size(); peerIndex++) {
+            blockTraffic(index, peerIndex);
+            blockTraffic(peerIndex, index);
+        }
+    }
+
+    public void healPartitions() {
+        for (int fromIndex = 0; fromIndex < members.size(); fromIndex++) {
+            for (int toIndex = 0; toIndex < members.size(); toIndex++) {
+                network.setBlocked(fromIndex, toIndex, false);
+            }
+        }
+    }
+
+    /** Closes the connection between two members. It reopens by itself. */
+    public void resetConnection(int index, int peerIndex) {
+        network.resetConnection(index, peerIndex);
+    }
+}

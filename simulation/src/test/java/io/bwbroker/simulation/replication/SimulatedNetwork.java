@@ -1,0 +1,177 @@
+package io.bwbroker.simulation.replication;
+
+import io.bwbroker.node.replication.GroupTransport;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Random;
+
+/**
+ * TCP-like connections between the processes of one group. A blocked direction delays data and closures without
+ * reporting anything, and a connection is opened only between two running processes that reach each other.
+ */
+final class SimulatedNetwork {
+    private static final long RETRY_NANOS = 100_000_000;
+    private static final long MIN_LATENCY_NANOS = 50_000;
+    private static final long MAX_LATENCY_NANOS = 400_000;
+
+    private final Scheduler scheduler;
+    private final Random random;
+    private final Endpoint[] endpoints;
+    private final boolean[][] blocked;
+    private long messageCount;
+
+    SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
+        this.scheduler = scheduler;
+        this.random = random;
+        endpoints = new Endpoint[memberCount];
+        blocked = new boolean[memberCount][memberCount];
+    }
+
+    long getMessageCount() {
+        return messageCount;
+    }
+
+    void setBlocked(int fromIndex, int toIndex, boolean value) {
+        blocked[fromIndex][toIndex] = value;
+    }
+
+    GroupTransport attachProcess(SimulatedProcess process) {
+        Endpoint endpoint = new Endpoint(process);
+        endpoints[process.getIndex()] = endpoint;
+        for (Endpoint peer : endpoints) {
+            if (peer != null && peer != endpoint) {
+                scheduleConnect(endpoint, peer);
+            }
+        }
+        return endpoint;
+    }
+
+    /** Closes the connections of a killed process, as its kernel would. */
+    void closeConnections(int memberIndex) {
+        for (int peerIndex = 0; peerIndex < endpoints.length; peerIndex++) {
+            endpoints[memberIndex].reconnect(peerIndex);
+        }
+    }
+
+    void resetConnection(int memberIndex, int peerIndex) {
+        endpoints[memberIndex].reconnect(peerIndex);
+    }
+
+    private void scheduleConnect(Endpoint first, Endpoint second) {
+        scheduler.scheduleTask(random.nextLong(2 * MAX_LATENCY_NANOS, RETRY_NANOS), () -> {
+            int firstIndex = first.process.getIndex();
+            int secondIndex = second.process.getIndex();
+            Socket existing = first.sockets[secondIndex];
+            if (!first.process.isRunning()
+                    || !second.process.isRunning()
+                    || (existing != null && existing.peer.isOpen())) {
+                return;
+            }
+            if (blocked[firstIndex][secondIndex]
+                    || blocked[secondIndex][firstIndex]
+                    || first.process.isPaused()
+                    || second.process.isPaused()) {
+                scheduleConnect(first, second);
+                return;
+            }
+            Socket firstSocket = new Socket(first, secondIndex);
+            Socket secondSocket = new Socket(second, firstIndex);
+            firstSocket.open(secondSocket);
+            secondSocket.open(firstSocket);
+        });
+    }
+
+    private final class Endpoint implements GroupTransport {
+        final SimulatedProcess process;
+        final Socket[] sockets = new Socket[endpoints.length];
+        /** The sockets that the listener knows of, which lag behind {@code sockets} until the state thread runs. */
+        final Socket[] announcedSockets = new Socket[endpoints.length];
+
+        Listener listener;
+
+        Endpoint(SimulatedProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void setListener(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void send(int memberIndex, ByteBuffer message) {
+            Socket socket = announcedSockets[memberIndex];
+            if (socket != null && socket.isOpen()) {
+                messageCount++;
+                ByteBuffer copy =
+                        ByteBuffer.allocate(message.remaining()).put(message).flip();
+                socket.transmit(() -> socket.peer.receive(copy));
+            }
+        }
+
+        @Override
+        public void reconnect(int memberIndex) {
+            Socket socket = sockets[memberIndex];
+            if (socket != null) {
+                socket.close();
+                socket.transmit(socket.peer::close);
+                scheduleConnect(this, socket.peer.owner);
+            }
+        }
+    }
+
+    private final class Socket {
+        final Endpoint owner;
+        final int peerIndex;
+        final Queue<Runnable> inTransit = new ArrayDeque<>();
+        Socket peer;
+
+        Socket(Endpoint owner, int peerIndex) {
+            this.owner = owner;
+            this.peerIndex = peerIndex;
+        }
+
+        boolean isOpen() {
+            return owner.sockets[peerIndex] == this && owner.process.isRunning();
+        }
+
+        void open(Socket remote) {
+            peer = remote;
+            if (owner.sockets[peerIndex] != null) {
+                owner.sockets[peerIndex].close();
+            }
+            owner.sockets[peerIndex] = this;
+            owner.process.execute(() -> {
+                owner.announcedSockets[peerIndex] = this;
+                owner.listener.onConnected(peerIndex);
+            });
+        }
+
+        void close() {
+            if (owner.sockets[peerIndex] == this) {
+                owner.sockets[peerIndex] = null;
+                owner.process.execute(() -> owner.listener.onDisconnected(peerIndex));
+            }
+        }
+
+        void receive(ByteBuffer message) {
+            if (isOpen()) {
+                owner.process.execute(() -> owner.listener.onMessage(peerIndex, message));
+            }
+        }
+
+        void transmit(Runnable delivery) {
+            inTransit.add(delivery);
+            scheduler.scheduleTask(random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS), this::deliverNext);
+        }
+
+        private void deliverNext() {
+            if (blocked[owner.process.getIndex()][peerIndex] && peer.isOpen()) {
+                scheduler.scheduleTask(RETRY_NANOS, this::deliverNext);
+            } else {
+                inTransit.remove().run();
+            }
+        }
+    }
+}
