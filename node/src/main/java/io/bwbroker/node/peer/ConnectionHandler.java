@@ -1,0 +1,182 @@
+package io.bwbroker.node.peer;
+
+import io.bwbroker.node.security.PeerName;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one socket through TLS, authorization and the HELLO exchange, then passes its frames to its endpoint.
+ *
+ * <p>Two nodes may dial each other at once. The one with the lower name is the arbiter: the other sends HELLO on each
+ * connection, and the arbiter answers only on the one that it keeps.
+ */
+final class ConnectionHandler extends ChannelInboundHandlerAdapter implements FrameDecoder.Handler {
+    static final int PROTOCOL_VERSION = 1;
+    static final long HANDSHAKE_TIMEOUT_MS = 5000;
+    private static final int MAX_HELLO_BYTES = 64;
+
+    private final Connector connector;
+    private final Channel channel;
+    /** Known from the start on an outgoing connection, and after TLS on an incoming one. */
+    private @Nullable PeerEndpoint endpoint;
+
+    private @Nullable PeerConnection connection;
+    private @Nullable Future<?> handshakeTimeout;
+    private long openTimeNs;
+    private boolean established;
+
+    ConnectionHandler(Connector connector, Channel channel, @Nullable PeerEndpoint dialledEndpoint) {
+        this.connector = connector;
+        this.channel = channel;
+        this.endpoint = dialledEndpoint;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        openTimeNs = System.nanoTime();
+        handshakeTimeout = context.executor()
+                .schedule(
+                        () -> failConnection(
+                                new SocketTimeoutException("no handshake within " + HANDSHAKE_TIMEOUT_MS + " ms")),
+                        HANDSHAKE_TIMEOUT_MS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
+            try {
+                authorizePeer();
+            } catch (IOException | CertificateException e) {
+                failConnection(e);
+            }
+        }
+    }
+
+    private void authorizePeer() throws IOException, CertificateException {
+        X509Certificate certificate = (X509Certificate)
+                channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()[0];
+        PeerName name = connector.authenticate(certificate);
+        PeerEndpoint namedEndpoint = connector.findEndpoint(name);
+        if (namedEndpoint == null) {
+            throw new CertificateException(name + " is neither a member of this domain nor a node of a neighbour");
+        }
+        if (endpoint != null && endpoint != namedEndpoint) {
+            throw new CertificateException("expected " + endpoint.getName() + ", but reached " + name);
+        }
+        endpoint = namedEndpoint;
+        connection = new PeerConnection(
+                channel, certificate, openTimeNs, endpoint.getLimits().maxBufferedBytes());
+        if (!connector.isArbiterFor(name)) {
+            sendHello(connection);
+        }
+    }
+
+    @Override
+    public int getMaxPayloadBytes() {
+        return established && endpoint != null ? endpoint.getLimits().maxPayloadBytes() : MAX_HELLO_BYTES;
+    }
+
+    @Override
+    public void onFrame(FrameType type, ByteBuf payload) throws IOException {
+        if (!channel.isOpen()) {
+            return;
+        }
+        if (endpoint == null || connection == null) {
+            throw new ProtocolException(type + " frame before the end of the TLS handshake");
+        }
+        try {
+            if (established) {
+                endpoint.getListener().onFrame(connection, type, payload);
+            } else {
+                handleHello(type, payload, endpoint, connection);
+            }
+        } catch (RuntimeException | Error defect) {
+            connector.reportFatalError(defect);
+        }
+    }
+
+    private void handleHello(FrameType type, ByteBuf payload, PeerEndpoint endpoint, PeerConnection connection)
+            throws ProtocolException {
+        if (type != FrameType.HELLO) {
+            throw new ProtocolException("the first frame is " + type + " instead of HELLO");
+        }
+        FrameDecoder.checkLength(type, payload, Integer.BYTES);
+        int version = payload.readInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new ProtocolException("the peer speaks protocol version " + version + ", not " + PROTOCOL_VERSION);
+        }
+        boolean isArbiter = connector.isArbiterFor(endpoint.getName());
+        // The directory may have changed since the TLS handshake.
+        if (connector.findEndpoint(endpoint.getName()) != endpoint
+                || !connector.isTrusted(connection)
+                || (isArbiter && endpoint.isRedundant(connection))) {
+            connection.close();
+            return;
+        }
+        if (isArbiter) {
+            sendHello(connection);
+        }
+        established = true;
+        endHandshake();
+        endpoint.adoptConnection(connection);
+    }
+
+    private static void sendHello(PeerConnection connection) {
+        connection.sendFrame(
+                connection.createFrame(FrameType.HELLO, Integer.BYTES).writeInt(PROTOCOL_VERSION));
+    }
+
+    private void endHandshake() {
+        if (handshakeTimeout != null) {
+            handshakeTimeout.cancel(false);
+        }
+        connector.endHandshake(channel);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        endHandshake();
+        if (established) {
+            try {
+                Objects.requireNonNull(endpoint).releaseConnection(Objects.requireNonNull(connection));
+            } catch (RuntimeException | Error defect) {
+                connector.reportFatalError(defect);
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failConnection(cause);
+    }
+
+    private void failConnection(Throwable cause) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        connector.logFailure(channel, cause);
+        PeerConnection.closeChannel(channel);
+        // A DecoderException wraps the TLS alert of a peer that rejected this node's certificate.
+        boolean isCertificateRejected = cause instanceof CertificateException
+                || cause instanceof SSLException
+                || cause.getCause() instanceof SSLException;
+        if (!established && endpoint != null && isCertificateRejected) {
+            endpoint.delayDialling();
+        }
+    }
+}

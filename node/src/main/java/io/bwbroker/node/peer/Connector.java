@@ -1,0 +1,166 @@
+package io.bwbroker.node.peer;
+
+import com.google.common.base.Throwables;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.node.security.PeerName;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.unix.Errors.NativeIoException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts and dials the sockets of the peer protocol, and gives them what their handshakes need. */
+final class Connector {
+    /** A lost SYN is retransmitted only after 1 s, so an endpoint starts a parallel attempt before that. */
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
+
+    private final NodeConfig config;
+    private final NodeIdentity identity;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+    private final Function<PeerName, @Nullable PeerEndpoint> endpointFinder;
+    private final Bootstrap clientBootstrap;
+    private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
+    private Consumer<Throwable> fatalErrorHandler = error ->
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), error);
+    private @Nullable Channel serverChannel;
+    private long nextWarningTimeNs = System.nanoTime();
+
+    /** {@code endpointFinder} returns null for a node that may not connect. */
+    Connector(
+            NodeConfig config,
+            NodeIdentity identity,
+            EventLoop eventLoop,
+            Executor worker,
+            Function<PeerName, @Nullable PeerEndpoint> endpointFinder) {
+        this.config = config;
+        this.identity = identity;
+        this.eventLoop = eventLoop;
+        this.worker = worker;
+        this.endpointFinder = endpointFinder;
+        clientBootstrap = Transports.createClientBootstrap(config, eventLoop, worker)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    ChannelFuture bind() {
+        ChannelFuture future = Transports.createServerBootstrap(eventLoop)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        pendingHandshakes.add(channel);
+                        addHandlers(channel, identity.getPeerServerContext(), null);
+                    }
+                })
+                .bind(config.getListenHost(), config.getLocalMember().peerPort());
+        serverChannel = future.channel();
+        return future;
+    }
+
+    ChannelFuture dial(PeerEndpoint endpoint, InetSocketAddress address) {
+        // TLS is added only once TCP is connected, which keeps the retries to a stopped node cheap.
+        return clientBootstrap
+                .clone()
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelActive(ChannelHandlerContext context) {
+                        addHandlers(context.channel(), identity.getPeerClientContext(), endpoint);
+                        context.fireChannelActive();
+                        context.pipeline().remove(this);
+                    }
+                })
+                .connect(address);
+    }
+
+    private void addHandlers(Channel channel, SslContext context, @Nullable PeerEndpoint dialledEndpoint) {
+        // Signing and certificate verification run on the worker, so many handshakes at once do not delay Raft.
+        SslHandler tls = context.newHandler(channel.alloc(), worker);
+        tls.setHandshakeTimeoutMillis(0);
+        ConnectionHandler handler = new ConnectionHandler(this, channel, dialledEndpoint);
+        channel.pipeline().addLast(tls, new FrameDecoder(handler), handler);
+    }
+
+    void endHandshake(Channel channel) {
+        pendingHandshakes.remove(channel);
+    }
+
+    PeerName authenticate(X509Certificate certificate) throws CertificateException {
+        return identity.authenticate(certificate);
+    }
+
+    boolean isTrusted(PeerConnection connection) {
+        try {
+            authenticate(connection.getCertificate());
+            return true;
+        } catch (CertificateException e) {
+            logFailure(connection.getChannel(), e);
+            return false;
+        }
+    }
+
+    @Nullable
+    PeerEndpoint findEndpoint(PeerName name) {
+        return endpointFinder.apply(name);
+    }
+
+    boolean isArbiterFor(PeerName peer) {
+        return new PeerName(config.domain(), config.node()).toString().compareTo(peer.toString()) < 0;
+    }
+
+    void setFatalErrorHandler(Consumer<Throwable> handler) {
+        fatalErrorHandler = handler;
+    }
+
+    void reportFatalError(Throwable error) {
+        fatalErrorHandler.accept(error);
+    }
+
+    /** Warns at most once per interval, so that a peer cannot flood the log. A reset connection is routine. */
+    void logFailure(Channel channel, Throwable cause) {
+        long nowNs = System.nanoTime();
+        boolean isReset = cause instanceof SocketException || cause instanceof NativeIoException;
+        if (!isReset && nowNs - nextWarningTimeNs >= 0) {
+            nextWarningTimeNs = nowNs + WARNING_INTERVAL_NS;
+            LOG.warn("Closing the peer connection with {}: {}", channel.remoteAddress(), describeFailure(cause));
+        } else if (LOG.isDebugEnabled()) {
+            LOG.debug("Closing the peer connection with {}: {}", channel.remoteAddress(), describeFailure(cause));
+        }
+    }
+
+    /** The message can quote a peer's bytes or certificate, so it is truncated and stripped of control characters. */
+    private static String describeFailure(Throwable failure) {
+        return UntrustedText.sanitize(Throwables.getRootCause(failure).toString());
+    }
+
+    void close() {
+        if (serverChannel != null) {
+            serverChannel.close();
+        }
+        pendingHandshakes.closeAll();
+    }
+}

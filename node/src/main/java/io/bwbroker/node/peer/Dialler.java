@@ -1,0 +1,99 @@
+package io.bwbroker.node.peer;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats connection attempts to one node. It has a timer only while it is started. */
+final class Dialler {
+    /** While SYNs get no answer, attempts overlap at this interval, so a healed partition is noticed within it. */
+    private static final long PARALLEL_ATTEMPT_INTERVAL_MS = 200;
+
+    /** The first attempt starts after a random delay in the given range. The interval then doubles up to its maximum. */
+    record Schedule(long minDelayMs, long maxDelayMs, long minIntervalMs, long maxIntervalMs) {}
+
+    private final EventLoop eventLoop;
+    private final Function<InetSocketAddress, ChannelFuture> connectFunction;
+    private final List<Channel> attempts = new ArrayList<>();
+    private List<InetSocketAddress> addresses = List.of();
+    private @Nullable Future<?> timer;
+    private long attemptCount;
+    private long lastAttemptTimeMs = getTimeMs() - TimeUnit.HOURS.toMillis(1);
+
+    Dialler(EventLoop eventLoop, Function<InetSocketAddress, ChannelFuture> connectFunction) {
+        this.eventLoop = eventLoop;
+        this.connectFunction = connectFunction;
+    }
+
+    /** Attempts use {@code addresses} in rotation. */
+    void setAddresses(List<InetSocketAddress> addresses) {
+        this.addresses = addresses;
+    }
+
+    /** Replaces the previous schedule. The next attempt starts no sooner than {@code minDelayMs} from now. */
+    void start(Schedule schedule, long minDelayMs) {
+        stop();
+        long randomDelayMs = ThreadLocalRandom.current().nextLong(schedule.minDelayMs(), schedule.maxDelayMs() + 1);
+        // This limits the handshake rate with a peer that closes every connection at once.
+        long remainingIntervalMs = lastAttemptTimeMs + schedule.minIntervalMs() - getTimeMs();
+        scheduleAttempt(
+                Math.max(minDelayMs, Math.max(randomDelayMs, remainingIntervalMs)), schedule.minIntervalMs(), schedule);
+    }
+
+    /** Attempts in progress continue. */
+    void stop() {
+        if (timer != null) {
+            timer.cancel(false);
+            timer = null;
+        }
+    }
+
+    void closeAttemptsExcept(@Nullable Channel keptChannel) {
+        for (Channel attempt : List.copyOf(attempts)) {
+            if (attempt != keptChannel) {
+                PeerConnection.closeChannel(attempt);
+            }
+        }
+    }
+
+    private void scheduleAttempt(long delayMs, long nextIntervalMs, Schedule schedule) {
+        timer = eventLoop.schedule(
+                () -> {
+                    scheduleAttempt(nextIntervalMs, Math.min(2 * nextIntervalMs, schedule.maxIntervalMs()), schedule);
+                    if (isAttemptDue()) {
+                        startAttempt();
+                    }
+                },
+                delayMs,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private boolean isAttemptDue() {
+        return attempts.isEmpty()
+                || (attempts.stream().noneMatch(Channel::isActive)
+                        && getTimeMs() - lastAttemptTimeMs >= PARALLEL_ATTEMPT_INTERVAL_MS);
+    }
+
+    private void startAttempt() {
+        lastAttemptTimeMs = getTimeMs();
+        ChannelFuture connectFuture = connectFunction.apply(addresses.get((int) (attemptCount++ % addresses.size())));
+        Channel channel = connectFuture.channel();
+        // Without a free file descriptor, Netty returns a placeholder channel that never closes.
+        if (connectFuture.cause() == null) {
+            attempts.add(channel);
+            channel.closeFuture().addListener(_ -> attempts.remove(channel));
+        }
+    }
+
+    private static long getTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

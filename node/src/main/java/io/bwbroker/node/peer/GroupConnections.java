@@ -1,0 +1,135 @@
+package io.bwbroker.node.peer;
+
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.replication.GroupTransport;
+import io.bwbroker.node.security.PeerName;
+import io.bwbroker.proto.NodeAddress;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to the other members of this domain. Both ends of each pair dial while it is disconnected. */
+final class GroupConnections implements GroupTransport {
+    private static final PeerEndpoint.Limits LIMITS = new PeerEndpoint.Limits(MAX_MESSAGE_BYTES, 2 * MAX_MESSAGE_BYTES);
+    private static final Dialler.Schedule DIAL_SCHEDULE = new Dialler.Schedule(0, 0, 50, 100);
+
+    private final NodeConfig config;
+    private final Map<Integer, PeerEndpoint> endpointsByIndex = new HashMap<>();
+    private @Nullable Listener listener;
+
+    GroupConnections(NodeConfig config, Connector connector) {
+        this.config = config;
+        for (int index = 0; index < config.members().size(); index++) {
+            if (index != config.getLocalIndex()) {
+                PeerName name = new PeerName(
+                        config.domain(), config.members().get(index).id());
+                endpointsByIndex.put(index, new PeerEndpoint(connector, name, LIMITS, new MemberListener(index)));
+            }
+        }
+        setDirectoryAddresses(List.of());
+    }
+
+    /** Members connect only once there is a listener, so that it sees the start of every connection. */
+    @Override
+    public void setListener(Listener listener) {
+        this.listener = listener;
+        endpointsByIndex.values().forEach(endpoint -> endpoint.setDialSchedule(DIAL_SCHEDULE));
+    }
+
+    @Override
+    public void send(int memberIndex, ByteBuffer message) {
+        if (message.remaining() > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message of " + message.remaining() + " bytes exceeds MAX_MESSAGE_BYTES=" + MAX_MESSAGE_BYTES);
+        }
+        PeerConnection connection = findConnection(memberIndex);
+        if (connection != null) {
+            connection.sendFrame(connection
+                    .createFrame(FrameType.GROUP_MESSAGE, message.remaining())
+                    .writeBytes(message.duplicate()));
+        }
+    }
+
+    @Override
+    public void reconnect(int memberIndex) {
+        PeerConnection connection = findConnection(memberIndex);
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
+    @Nullable
+    PeerEndpoint findEndpoint(PeerName name) {
+        for (PeerEndpoint endpoint : endpointsByIndex.values()) {
+            if (listener != null && endpoint.getName().equals(name)) {
+                return endpoint;
+            }
+        }
+        return null;
+    }
+
+    /** Either the file or the directory can be the outdated one after a move, so both addresses are dialled. */
+    void setDirectoryAddresses(List<NodeAddress> nodes) {
+        endpointsByIndex.forEach((index, endpoint) -> {
+            NodeConfig.Member member = config.members().get(index);
+            List<InetSocketAddress> addresses = new ArrayList<>();
+            addresses.add(InetSocketAddress.createUnresolved(member.host(), member.peerPort()));
+            for (NodeAddress node : nodes) {
+                if (node.getId().equals(member.id())) {
+                    addresses.add(InetSocketAddress.createUnresolved(node.getHost(), node.getPeerPort()));
+                }
+            }
+            endpoint.setAddresses(addresses);
+            endpoint.closeIfUntrusted();
+        });
+    }
+
+    void close() {
+        listener = null;
+        endpointsByIndex.values().forEach(PeerEndpoint::close);
+    }
+
+    private @Nullable PeerConnection findConnection(int memberIndex) {
+        PeerEndpoint endpoint = endpointsByIndex.get(memberIndex);
+        return endpoint == null ? null : endpoint.getConnection();
+    }
+
+    private final class MemberListener implements PeerEndpoint.Listener {
+        private final int memberIndex;
+
+        MemberListener(int memberIndex) {
+            this.memberIndex = memberIndex;
+        }
+
+        @Override
+        public void onConnected(PeerConnection connection) {
+            if (listener != null) {
+                listener.onConnected(memberIndex);
+            }
+        }
+
+        @Override
+        public void onDisconnected(PeerConnection connection) {
+            if (listener != null) {
+                listener.onDisconnected(memberIndex);
+            }
+        }
+
+        @Override
+        public void onFrame(PeerConnection connection, FrameType type, ByteBuf payload) throws ProtocolException {
+            if (type != FrameType.GROUP_MESSAGE) {
+                throw new ProtocolException(type + " frame on a connection between members");
+            }
+            if (listener != null) {
+                listener.onMessage(memberIndex, ByteBuffer.wrap(ByteBufUtil.getBytes(payload)));
+            }
+        }
+    }
+}

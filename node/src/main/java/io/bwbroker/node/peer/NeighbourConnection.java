@@ -1,0 +1,63 @@
+package io.bwbroker.node.peer;
+
+import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+
+/** A connection to one node of a neighbour, with what that node last announced in a STATUS frame. */
+final class NeighbourConnection {
+    /** The term of a node that does not lead. */
+    static final int NO_TERM = -1;
+
+    private static final int STATUS_BYTES = 2 * Integer.BYTES + 1;
+    private static final int MAX_SILENT_TICKS = 4;
+
+    /**
+     * @param leaderTerm the term in which the sender leads its domain
+     * @param selectedTerm the receiver's leader term, if the sender has selected this connection for the session
+     */
+    record Status(int leaderTerm, int selectedTerm, boolean isReplyRequested) {
+        static Status decode(ByteBuf payload) throws ProtocolException {
+            FrameDecoder.checkLength(FrameType.STATUS, payload, STATUS_BYTES);
+            return new Status(payload.readInt(), payload.readInt(), payload.readBoolean());
+        }
+    }
+
+    private final PeerConnection connection;
+    private Status remoteStatus = new Status(NO_TERM, NO_TERM, false);
+    private int silentTickCount;
+
+    NeighbourConnection(PeerConnection connection) {
+        this.connection = connection;
+    }
+
+    PeerConnection getConnection() {
+        return connection;
+    }
+
+    Status getRemoteStatus() {
+        return remoteStatus;
+    }
+
+    void setRemoteStatus(Status status) {
+        remoteStatus = status;
+    }
+
+    void sendStatus(Status status) {
+        connection.sendFrame(connection
+                .createFrame(FrameType.STATUS, STATUS_BYTES)
+                .writeInt(status.leaderTerm())
+                .writeInt(status.selectedTerm())
+                .writeBoolean(status.isReplyRequested()));
+    }
+
+    void recordFrame() {
+        silentTickCount = 0;
+    }
+
+    /** Counts ticks instead of time: the sockets are read between ticks, so a pause of this process adds only one. */
+    void closeIfSilent() {
+        if (++silentTickCount > MAX_SILENT_TICKS) {
+            connection.close();
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package io.bwbroker.node.peer;
+
+import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.peer.NeighbourConnection.Status;
+import io.bwbroker.node.security.PeerName;
+import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.SignalBatch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one neighbour's nodes, and the choice of the one that carries the session.
+ *
+ * <p>A leader connects to every node of the neighbour, so a follower that wins an election already has a standby
+ * connection to it. Each leader selects the open connection whose remote node announces the highest leader term, and
+ * the session exists once both ends have selected the same connection. A selection ends only by closing the
+ * connection, so no frame of one session can reach another.
+ */
+final class NeighbourDomain implements PeerEndpoint.Listener {
+    private static final PeerEndpoint.Limits LIMITS = new PeerEndpoint.Limits(SignalWriter.MAX_BATCH_BYTES, 4 << 20);
+    private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
+
+    /** No leader of the neighbour is known. */
+    private static final Dialler.Schedule SEARCH_SCHEDULE = new Dialler.Schedule(0, 0, 100, 400);
+    /** A leader is selected. The other nodes are dialled only if it does not answer soon. */
+    private static final Dialler.Schedule SELECTION_SCHEDULE = new Dialler.Schedule(150, 150, 100, 400);
+    /** The session exists. The handshakes are spread out, because a new leader is busy. */
+    private static final Dialler.Schedule STANDBY_SCHEDULE = new Dialler.Schedule(500, 4000, 1000, 2000);
+
+    private record Session(PeerConnection connection, SignalWriter signals, RequestExchange requests) {}
+
+    private final String domainId;
+    private final Connector connector;
+    private final NeighbourSessions owner;
+    private final Map<String, PeerEndpoint> endpointsByNodeId = new HashMap<>();
+    private final Map<PeerConnection, NeighbourConnection> connections = new LinkedHashMap<>();
+    /** Handlers outlive their session, so a neighbour that reconnects could otherwise start any number of them. */
+    private final Semaphore handlerPermits = new Semaphore(2 * RequestExchange.MAX_ACTIVE_REQUESTS);
+
+    private @Nullable NeighbourConnection selected;
+    private @Nullable Session session;
+    /** The local leader term in which the listener was told of a session that it still considers established. */
+    private int reportedTerm = NO_TERM;
+
+    private boolean hasSentSinceTick;
+
+    NeighbourDomain(String domainId, Connector connector, NeighbourSessions owner) {
+        this.domainId = domainId;
+        this.connector = connector;
+        this.owner = owner;
+    }
+
+    @Nullable
+    PeerEndpoint findEndpoint(String nodeId) {
+        return endpointsByNodeId.get(nodeId);
+    }
+
+    boolean hasSession() {
+        return session != null;
+    }
+
+    /** Also closes the connections of removed nodes and those whose certificate is no longer trusted. */
+    void setNodes(List<NodeAddress> nodes) {
+        Map<String, PeerEndpoint> removedEndpoints = new HashMap<>(endpointsByNodeId);
+        for (NodeAddress node : nodes) {
+            removedEndpoints.remove(node.getId());
+            PeerEndpoint endpoint = endpointsByNodeId.computeIfAbsent(
+                    node.getId(), nodeId -> new PeerEndpoint(connector, new PeerName(domainId, nodeId), LIMITS, this));
+            endpoint.setAddresses(List.of(InetSocketAddress.createUnresolved(node.getHost(), node.getPeerPort())));
+            endpoint.closeIfUntrusted();
+        }
+        endpointsByNodeId.keySet().removeAll(removedEndpoints.keySet());
+        removedEndpoints.values().forEach(PeerEndpoint::close);
+        updateDialSchedules();
+    }
+
+    /** Ends the session of this node's previous leader term, without calling the listener, and sends the new term. */
+    void announceLeaderTerm() {
+        reportedTerm = NO_TERM;
+        closeSelection();
+        selected = findLeaderConnection();
+        connections.values().forEach(connection -> sendStatus(connection, false));
+        updateDialSchedules();
+    }
+
+    /** Returns whether the signal is the first one since the last {@link #flush}. */
+    boolean queueSignal(Signal signal) {
+        if (session == null) {
+            return false;
+        }
+        boolean isFirst = session.signals().isEmpty();
+        session.signals().addSignal(signal);
+        return isFirst;
+    }
+
+    void flush() {
+        if (session != null) {
+            hasSentSinceTick |= session.signals().flush();
+        }
+    }
+
+    CompletableFuture<ByteString> sendRequest(ByteString request) {
+        return session == null
+                ? NeighbourSessions.createNoSessionFailure(domainId)
+                : session.requests().sendRequest(request);
+    }
+
+    /** Checks the session, or without one every connection, because a standby connection can have died unnoticed. */
+    void tick() {
+        if (session != null && selected != null) {
+            selected.closeIfSilent();
+            if (!hasSentSinceTick) {
+                session.connection().sendFrame(session.connection().createFrame(FrameType.HEARTBEAT, 0));
+            }
+            hasSentSinceTick = false;
+            return;
+        }
+        for (NeighbourConnection connection : connections.values()) {
+            connection.closeIfSilent();
+            sendStatus(connection, true);
+        }
+    }
+
+    @Override
+    public void onConnected(PeerConnection peerConnection) {
+        Transports.limitUnsentBytes(peerConnection.getChannel(), MAX_UNSENT_KERNEL_BYTES);
+        NeighbourConnection connection = new NeighbourConnection(peerConnection);
+        connections.put(peerConnection, connection);
+        if (owner.getLeaderTerm() != NO_TERM) {
+            sendStatus(connection, false);
+        }
+    }
+
+    @Override
+    public void onDisconnected(PeerConnection peerConnection) {
+        connections.remove(peerConnection);
+        updateSession();
+    }
+
+    @Override
+    public void onFrame(PeerConnection peerConnection, FrameType type, ByteBuf payload) throws IOException {
+        NeighbourConnection connection = Objects.requireNonNull(connections.get(peerConnection));
+        connection.recordFrame();
+        if (type == FrameType.STATUS) {
+            handleStatus(connection, Status.decode(payload));
+            return;
+        }
+        if (session == null || session.connection() != peerConnection) {
+            throw new ProtocolException(type + " frame outside a session");
+        }
+        switch (type) {
+            case HEARTBEAT -> {}
+            case SIGNALS -> {
+                for (Signal signal :
+                        SignalBatch.parseFrom(ByteBufUtil.getBytes(payload)).getSignalsList()) {
+                    owner.getListener().onSignal(domainId, signal);
+                }
+            }
+            case REQUEST, RESPONSE, FAILURE -> session.requests().handleChunk(type, payload);
+            default -> throw new ProtocolException(type + " frame on a connection between neighbours");
+        }
+    }
+
+    private void handleStatus(NeighbourConnection connection, Status status) {
+        if (connection == selected
+                && status.leaderTerm() != connection.getRemoteStatus().leaderTerm()) {
+            connection.getConnection().close();
+        }
+        connection.setRemoteStatus(status);
+        if (status.isReplyRequested()) {
+            sendStatus(connection, false);
+        }
+        updateSession();
+    }
+
+    private void updateSession() {
+        NeighbourConnection leaderConnection = findLeaderConnection();
+        if (leaderConnection != selected) {
+            closeSelection();
+            selected = leaderConnection;
+            if (leaderConnection != null) {
+                sendStatus(leaderConnection, false);
+            }
+        }
+        if (session == null && selected != null && selected.getRemoteStatus().selectedTerm() == owner.getLeaderTerm()) {
+            PeerConnection connection = selected.getConnection();
+            session = new Session(
+                    connection,
+                    new SignalWriter(connection),
+                    new RequestExchange(domainId, connection, this::handleRequest));
+            reportedTerm = owner.getLeaderTerm();
+            owner.getListener().onNeighbourConnected(domainId);
+        } else if (session == null && reportedTerm != NO_TERM && reportedTerm == owner.getLeaderTerm()) {
+            reportedTerm = NO_TERM;
+            owner.getListener().onNeighbourDisconnected(domainId);
+        }
+        updateDialSchedules();
+    }
+
+    /** Returns null unless this node leads. The selected connection wins a tie. */
+    private @Nullable NeighbourConnection findLeaderConnection() {
+        NeighbourConnection best = null;
+        int bestTerm = NO_TERM;
+        for (NeighbourConnection connection : connections.values()) {
+            int term = connection.getRemoteStatus().leaderTerm();
+            if (connection.getConnection().isOpen()
+                    && (term > bestTerm || (term == bestTerm && connection == selected))) {
+                best = connection;
+                bestTerm = term;
+            }
+        }
+        return owner.getLeaderTerm() == NO_TERM ? null : best;
+    }
+
+    private void closeSelection() {
+        if (selected != null) {
+            selected.getConnection().close();
+            selected = null;
+        }
+        if (session != null) {
+            // The callers' continuations run later, so that they cannot re-enter a change of session.
+            connector.getEventLoop().execute(session.requests()::failCalls);
+            session = null;
+        }
+    }
+
+    private void sendStatus(NeighbourConnection connection, boolean isReplyRequested) {
+        int selectedTerm = connection == selected ? connection.getRemoteStatus().leaderTerm() : NO_TERM;
+        connection.sendStatus(new Status(owner.getLeaderTerm(), selectedTerm, isReplyRequested));
+    }
+
+    private void updateDialSchedules() {
+        Dialler.Schedule schedule = null;
+        if (owner.getLeaderTerm() != NO_TERM) {
+            schedule = session != null ? STANDBY_SCHEDULE : selected != null ? SELECTION_SCHEDULE : SEARCH_SCHEDULE;
+        }
+        for (PeerEndpoint endpoint : endpointsByNodeId.values()) {
+            endpoint.setDialSchedule(schedule);
+        }
+    }
+
+    private CompletableFuture<ByteString> handleRequest(ByteString request) {
+        if (!handlerPermits.tryAcquire()) {
+            return CompletableFuture.failedFuture(new IOException("too many requests are in progress"));
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(content -> owner.getRequestHandler().handleRequest(domainId, content))
+                .whenComplete((_, _) -> handlerPermits.release());
+    }
+}

@@ -1,0 +1,129 @@
+package io.bwbroker.node.peer;
+
+import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.node.security.PeerName;
+import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.Signal;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** All neighbours of this domain. One timer serves them all, and runs only while this node leads. */
+final class NeighbourSessions implements Neighbours {
+    private static final long TICK_INTERVAL_MS = 300;
+
+    private final Connector connector;
+    private final Map<String, NeighbourDomain> domains = new HashMap<>();
+    private final List<NeighbourDomain> unflushedDomains = new ArrayList<>();
+    private @Nullable NeighbourListener listener;
+    private RequestHandler requestHandler =
+            (_, _) -> CompletableFuture.failedFuture(new IOException("this node accepts no requests"));
+    private @Nullable Future<?> tickTimer;
+    private int leaderTerm = NO_TERM;
+
+    NeighbourSessions(Connector connector) {
+        this.connector = connector;
+    }
+
+    static CompletableFuture<ByteString> createNoSessionFailure(String domainId) {
+        return CompletableFuture.failedFuture(new IOException("there is no session with " + domainId));
+    }
+
+    @Override
+    public void sendSignal(String domainId, Signal signal) {
+        NeighbourDomain domain = domains.get(domainId);
+        if (domain != null && domain.queueSignal(signal)) {
+            unflushedDomains.add(domain);
+        }
+    }
+
+    @Override
+    public void flush() {
+        if (!unflushedDomains.isEmpty()) {
+            unflushedDomains.forEach(NeighbourDomain::flush);
+            unflushedDomains.clear();
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteString> sendRequest(String domainId, ByteString request) {
+        NeighbourDomain domain = domains.get(domainId);
+        return domain == null ? createNoSessionFailure(domainId) : domain.sendRequest(request);
+    }
+
+    @Override
+    public void setRequestHandler(RequestHandler handler) {
+        requestHandler = handler;
+    }
+
+    @Override
+    public Map<String, Boolean> getConnectionStates() {
+        Map<String, Boolean> states = new TreeMap<>();
+        if (leaderTerm != NO_TERM) {
+            domains.forEach((domainId, domain) -> states.put(domainId, domain.hasSession()));
+        }
+        return states;
+    }
+
+    RequestHandler getRequestHandler() {
+        return requestHandler;
+    }
+
+    void setListener(NeighbourListener listener) {
+        this.listener = listener;
+    }
+
+    NeighbourListener getListener() {
+        return Objects.requireNonNull(listener, "setNeighbourListener must precede leadership");
+    }
+
+    @Nullable
+    PeerEndpoint findEndpoint(PeerName name) {
+        NeighbourDomain domain = domains.get(name.domain());
+        return domain == null ? null : domain.findEndpoint(name.node());
+    }
+
+    void setNeighbours(Map<String, List<NodeAddress>> nodesByDomainId) {
+        for (String domainId : nodesByDomainId.keySet()) {
+            domains.computeIfAbsent(domainId, _ -> new NeighbourDomain(domainId, connector, this));
+        }
+        domains.forEach((domainId, domain) -> domain.setNodes(nodesByDomainId.getOrDefault(domainId, List.of())));
+        domains.keySet().retainAll(nodesByDomainId.keySet());
+    }
+
+    /** {@code term} is {@code NO_TERM} if this node does not lead. */
+    void setLeaderTerm(int term) {
+        if (term == leaderTerm) {
+            return;
+        }
+        leaderTerm = term;
+        if (tickTimer != null) {
+            tickTimer.cancel(false);
+        }
+        tickTimer = term == NO_TERM
+                ? null
+                : connector
+                        .getEventLoop()
+                        .scheduleWithFixedDelay(this::tick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        domains.values().forEach(NeighbourDomain::announceLeaderTerm);
+    }
+
+    int getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    private void tick() {
+        domains.values().forEach(NeighbourDomain::tick);
+    }
+}

@@ -1,0 +1,113 @@
+package io.bwbroker.node.peer;
+
+import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.replication.GroupTransport;
+import io.bwbroker.node.replication.Replica;
+import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.node.security.PeerName;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.NodeAddress;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's mutual-TLS connections to the members of its domain and to its neighbours, on one listening port. All
+ * methods run on the state thread, and none of them calls a listener.
+ */
+public final class PeerNetwork implements AutoCloseable {
+    private final String domainId;
+    private final NodeIdentity identity;
+    private final Connector connector;
+    private final GroupConnections group;
+    private final NeighbourSessions neighbours;
+
+    /** {@code worker} runs DNS lookups and TLS handshake computations, so it must not stay fully occupied for long. */
+    public PeerNetwork(NodeConfig config, NodeIdentity identity, EventLoop eventLoop, Executor worker) {
+        this.identity = identity;
+        domainId = config.domain();
+        connector = new Connector(config, identity, eventLoop, worker, this::findEndpoint);
+        group = new GroupConnections(config, connector);
+        neighbours = new NeighbourSessions(connector);
+    }
+
+    /** Listens on the peer port. The result completes only while the event loop runs. */
+    public ChannelFuture bind() {
+        return connector.bind();
+    }
+
+    public GroupTransport getGroupTransport() {
+        return group;
+    }
+
+    public Neighbours getNeighbours() {
+        return neighbours;
+    }
+
+    /** {@code listener} is called only while this node leads. Each term of leadership begins without sessions. */
+    public void setNeighbourListener(NeighbourListener listener) {
+        neighbours.setListener(listener);
+    }
+
+    /**
+     * {@code handler} receives what a listener throws, which Netty would only log, and must stop the node. The default
+     * is the state thread's uncaught exception handler.
+     */
+    public void setFatalErrorHandler(Consumer<Throwable> handler) {
+        connector.setFatalErrorHandler(handler);
+    }
+
+    /** Applies new neighbours, addresses and CAs, to the {@link NodeIdentity} too, and drops peers that lost trust. */
+    public void setDirectory(Directory directory) {
+        identity.setDirectory(directory);
+        Map<String, List<NodeAddress>> nodesByDomainId = new HashMap<>();
+        for (DomainDescriptor descriptor : directory.getDomainsList()) {
+            nodesByDomainId.put(descriptor.getId(), descriptor.getNodesList());
+        }
+        group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
+        nodesByDomainId.keySet().retainAll(findNeighbourIds(directory));
+        neighbours.setNeighbours(nodesByDomainId);
+    }
+
+    public void setStatus(Replica.Status status) {
+        neighbours.setLeaderTerm(status.role() == Replica.Role.LEADER ? status.term() : NeighbourConnection.NO_TERM);
+    }
+
+    /** Closes every socket. No listener is called afterwards. */
+    @Override
+    public void close() {
+        connector.close();
+        group.close();
+        neighbours.setNeighbours(Map.of());
+        neighbours.setLeaderTerm(NeighbourConnection.NO_TERM);
+    }
+
+    private @Nullable PeerEndpoint findEndpoint(PeerName name) {
+        return name.domain().equals(domainId) ? group.findEndpoint(name) : neighbours.findEndpoint(name);
+    }
+
+    /** A link counts only in the descriptor of one of its two ends. */
+    private Set<String> findNeighbourIds(Directory directory) {
+        Set<String> neighbourIds = new HashSet<>();
+        for (DomainDescriptor owner : directory.getDomainsList()) {
+            for (Link link : owner.getLinksList()) {
+                List<String> ends = List.of(link.getA(), link.getB());
+                if (ends.contains(domainId) && ends.contains(owner.getId())) {
+                    neighbourIds.addAll(ends);
+                }
+            }
+        }
+        neighbourIds.remove(domainId);
+        return neighbourIds;
+    }
+}
