@@ -2,7 +2,18 @@ package io.bwbroker.cli;
 
 import io.bwbroker.cli.audit.AuditCommand;
 import io.bwbroker.cli.bench.BenchCommand;
+import io.bwbroker.cli.cluster.ClusterCommand;
+import io.bwbroker.cli.topology.TopologyCommand;
 import io.bwbroker.client.BrokerException;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.node.config.ConfigException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,9 +21,13 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bwbroker",
         mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
         scope = CommandLine.ScopeType.INHERIT,
         description = "Reserves bandwidth end to end across independently run networks.",
         subcommands = {
+            ClusterCommand.class,
+            TopologyCommand.class,
+            AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,
             BenchCommand.class,
             AuditCommand.class,
@@ -21,17 +36,51 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main())
-                .setExecutionExceptionHandler(Main::reportFailure)
-                .execute(arguments));
+        System.exit(createCommandLine().execute(arguments));
     }
 
-    private static int reportFailure(Exception failure, CommandLine command, CommandLine.ParseResult unused)
-            throws Exception {
-        if (failure instanceof CommandException || failure instanceof BrokerException) {
-            command.getErr().println("error: " + failure.getMessage());
-            return CommandException.EXIT_CODE;
+    /** Returns the command with the error handling of the real program, for tests that run it in their own JVM. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static int reportUsageError(CommandLine.ParameterException failure, String[] arguments) {
+        CommandLine command = failure.getCommandLine();
+        command.getErr().println("error: " + failure.getMessage());
+        if (!CommandLine.UnmatchedArgumentException.printSuggestions(failure, command.getErr())) {
+            command.usage(command.getErr());
         }
-        throw failure;
+        return CommandException.EXIT_CODE;
+    }
+
+    /** A defect also exits with code 2, since scripts read code 1 as a refusal or a violation. */
+    private static int reportFailure(Exception failure, CommandLine command, CommandLine.ParseResult unused) {
+        switch (failure instanceof UncheckedIOException wrapper ? wrapper.getCause() : failure) {
+            case CommandException _, BrokerException _, ConfigException _, InvalidInputException _ ->
+                command.getErr().println("error: " + failure.getMessage());
+            case IOException cause -> command.getErr().println("error: " + describeIoFailure(cause));
+            case null, default -> failure.printStackTrace(command.getErr());
+        }
+        return CommandException.EXIT_CODE;
+    }
+
+    private static String describeIoFailure(IOException failure) {
+        return switch (failure) {
+            case NoSuchFileException _ -> failure.getMessage() + ": no such file or directory";
+            case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
+            case FileAlreadyExistsException _ -> failure.getMessage() + ": a file with this name already exists";
+            default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+        };
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"bwbroker " + Main.class.getPackage().getImplementationVersion()};
+        }
     }
 }

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 
@@ -31,5 +34,18 @@ public record ClusterManifest(int formatVersion, List<Domain> domains) {
 
     public static ClusterManifest read(Path clusterDirectory) throws IOException {
         return MAPPER.readValue(clusterDirectory.resolve(FILE_NAME).toFile(), ClusterManifest.class);
+    }
+
+    public void write(Path clusterDirectory) throws IOException {
+        writePrivateFile(
+                clusterDirectory.resolve(FILE_NAME),
+                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    /** Replaces {@code file} atomically with a synced file of mode 0600. */
+    static void writePrivateFile(Path file, String content) throws IOException {
+        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
+        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -35,8 +35,8 @@ public final class Workload {
         if (sources.isEmpty()
                 || destinationIds.isEmpty()
                 || (destinationIds.size() == 1 && sources.contains(destinationIds.getFirst()))) {
-            throw new IllegalArgumentException("every source needs a destination other than itself: sources="
-                    + sources + " destinations=" + destinations);
+            throw new IllegalArgumentException("every source needs a destination other than itself: sources=" + sources
+                    + " destinations=" + destinations);
         }
     }
 

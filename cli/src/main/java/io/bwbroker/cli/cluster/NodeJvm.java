@@ -1,0 +1,75 @@
+package io.bwbroker.cli.cluster;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Every JVM setting of a node. journal/jvm-settings.md has the measurements behind them. */
+public final class NodeJvm {
+    static final String MAIN_CLASS = "io.bwbroker.node.NodeMain";
+    /** The resident memory to budget for one node on a shared machine. */
+    static final long EXPECTED_RESIDENT_BYTES = 90L << 20;
+
+    /** Optional settings: fewer malloc arenas, and no shell that RocksDB would start to detect the C library. */
+    static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2", "ROCKSDB_MUSL_LIBC", "false");
+
+    private static final String OPTIONS_VARIABLE = "BWBROKER_NODE_OPTS";
+
+    private static final List<String> COMMON_FLAGS = List.of(
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
+
+    /** For many nodes on one machine, where every compiler and collector thread is paid for by all of them. */
+    private static final List<String> SHARED_MACHINE_FLAGS =
+            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-Xms24m", "-Xmx512m");
+
+    private static final List<String> DEDICATED_MACHINE_FLAGS =
+            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");
+
+    private final List<String> commandPrefix = new ArrayList<>();
+
+    /** Uses the AOT cache of {@code installation} if it exists, and the flags in {@code BWBROKER_NODE_OPTS}. */
+    NodeJvm(Installation installation) {
+        this(installation, listDefaultFlags(installation));
+    }
+
+    NodeJvm(Installation installation, List<String> extraFlags) {
+        commandPrefix.add(installation.getJavaExecutable().toString());
+        commandPrefix.addAll(COMMON_FLAGS);
+        commandPrefix.addAll(SHARED_MACHINE_FLAGS);
+        commandPrefix.add("-Djava.library.path=" + installation.getNativeDirectory());
+        commandPrefix.addAll(extraFlags);
+        commandPrefix.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS));
+    }
+
+    /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
+    public static void main(String[] arguments) {
+        COMMON_FLAGS.forEach(System.out::println);
+        DEDICATED_MACHINE_FLAGS.forEach(System.out::println);
+    }
+
+    List<String> createCommand(Path configFile) {
+        return Stream.concat(commandPrefix.stream(), Stream.of(configFile.toString()))
+                .toList();
+    }
+
+    private static List<String> listDefaultFlags(Installation installation) {
+        List<String> flags = new ArrayList<>();
+        Path cacheFile = installation.getAotCacheFile();
+        if (Files.exists(cacheFile)) {
+            flags.add("-XX:AOTCache=" + cacheFile);
+        }
+        flags.addAll(Splitter.on(CharMatcher.whitespace())
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault(OPTIONS_VARIABLE, "")));
+        return flags;
+    }
+}

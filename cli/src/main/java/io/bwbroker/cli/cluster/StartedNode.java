@@ -1,0 +1,41 @@
+package io.bwbroker.cli.cluster;
+
+import io.bwbroker.cli.CommandException;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A node that this process started. Its output begins at byte {@code logOffset} of its log file. */
+record StartedNode(ClusterManifest.Node node, Process process, long logOffset) {
+    private static final String ERROR_PREFIX = "error: ";
+    private static final int MAX_LOG_BYTES = 1 << 20;
+
+    static StartedNode startNode(ClusterManifest.Node node) throws IOException {
+        long logOffset = new File(node.logFile()).length();
+        return new StartedNode(node, NodeProcesses.startProcess(node), logOffset);
+    }
+
+    /** Throws a {@link CommandException} with the node's own error message if it has exited. */
+    void checkRunning() throws IOException {
+        if (process.isAlive()) {
+            return;
+        }
+        try (InputStream log = Files.newInputStream(Path.of(node.logFile()))) {
+            log.skipNBytes(logOffset);
+            List<String> lines = new String(log.readNBytes(MAX_LOG_BYTES), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+            String cause = lines.reversed().stream()
+                    .filter(line -> line.startsWith(ERROR_PREFIX))
+                    .findFirst()
+                    .map(line -> line.substring(ERROR_PREFIX.length()))
+                    .orElse("it exited with code " + process.exitValue());
+            throw new CommandException(
+                    "node " + node.id() + " did not start: " + cause + " (log: " + node.logFile() + ")");
+        }
+    }
+}
