@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 
 /** Makes the test's thread the state thread: queued tasks run only while it waits. */
 public final class TestStateThread implements Executor {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
