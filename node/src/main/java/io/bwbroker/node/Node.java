@@ -1,0 +1,220 @@
+package io.bwbroker.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.bwbroker.core.Broker;
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.node.api.ApiContext;
+import io.bwbroker.node.api.ApiServer;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.peer.Neighbours;
+import io.bwbroker.node.peer.PeerNetwork;
+import io.bwbroker.node.replication.RaftReplica;
+import io.bwbroker.node.replication.Replica;
+import io.bwbroker.node.replication.ReplicaDirectory;
+import io.bwbroker.node.replication.ReplicaEnvironment;
+import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.node.replication.ReplicaStorage;
+import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.proto.DomainConfig;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ManualIoEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Properties;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the parts of one node. The thread that constructs it becomes the state thread and must call {@link #run}. */
+final class Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final int WORKER_THREAD_COUNT = 3;
+    private static final long HANDOVER_TIMEOUT_MS = 1500;
+    /** After a hand-over, the time for the new leader to answer the calls that this node has forwarded to it. */
+    private static final long DRAIN_MS = 300;
+
+    private static final long STOP_TIMEOUT_MS = 20_000;
+
+    private final NodeConfig config;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final ManualIoEventLoop eventLoop =
+            new ManualIoEventLoop(Thread.currentThread(), Transports.createIoHandlerFactory());
+    private final ReplicaDirectory directory;
+    private final PeerNetwork peers;
+    private final NodeEnvironment environment;
+    private final Broker broker;
+    private final Replica replica;
+    private final ApiServer api;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private boolean stopping;
+    private boolean running = true;
+
+    /** Locks the data directory and restores the state. {@code properties} holds the {@code bwbroker.*} settings. */
+    Node(NodeConfig config, Properties properties, Consumer<Throwable> fatalErrorHandler) {
+        this.config = config;
+        this.fatalErrorHandler = fatalErrorHandler;
+        Executor worker = createWorker();
+        NodeIdentity identity = NodeIdentity.load(config);
+        directory = ReplicaDirectory.open(config.dataDir(), config.members().size(), this::executeOnStateThread);
+        ReplicaStorage storage = directory.getStorage();
+        peers = new PeerNetwork(config, identity, eventLoop, worker);
+        peers.setFatalErrorHandler(fatalErrorHandler);
+        FaultInjection faults = FaultInjection.fromProperties(properties);
+        environment = new NodeEnvironment(peers, faults, eventLoop, worker);
+        broker = new Broker(
+                config.domain(),
+                this::readBootstrapConfig,
+                storage.store(),
+                environment,
+                BrokerOptions.fromProperties(properties));
+        replica = new RaftReplica(
+                new ReplicaEnvironment(
+                        config.members().size(),
+                        config.getLocalIndex(),
+                        peers.getGroupTransport(),
+                        System::nanoTime,
+                        environment::getLocalTimeMs,
+                        new Random(),
+                        worker,
+                        this::executeOnStateThread),
+                storage,
+                broker,
+                ReplicaOptions.fromProperties(properties));
+        environment.setReplica(replica);
+        peers.setNeighbourListener(broker);
+        replica.addStatusListener(this::onStatusChanged);
+        api = new ApiServer(new ApiContext(
+                config,
+                identity,
+                eventLoop,
+                worker,
+                broker,
+                storage.store(),
+                replica,
+                peers.getNeighbours(),
+                fatalErrorHandler));
+    }
+
+    /** Opens both ports and then writes the PID file, so that a node that cannot start leaves another's file alone. */
+    void start() throws IOException {
+        awaitBind(peers.bind(), config.getLocalMember().peerPort());
+        awaitBind(api.bind(), config.getLocalMember().apiPort());
+        Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+        LOGGER.info(
+                "event=started node={} url={}",
+                config.node(),
+                config.getLocalMember().getUrl());
+    }
+
+    void run() {
+        Neighbours neighbours = peers.getNeighbours();
+        while (running) {
+            broker.runTimers();
+            // Signals that are forwarded at once leave before the log is touched.
+            neighbours.flush();
+            long delayNanos = replica.poll();
+            neighbours.flush();
+            delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(broker.getTimerDelayMs()));
+            if (delayNanos <= 0) {
+                eventLoop.runNow();
+            } else {
+                eventLoop.run(delayNanos);
+            }
+        }
+        close();
+    }
+
+    /** Hands leadership over and ends {@link #run}. Called on any other thread, it returns once the node is closed. */
+    void stop() {
+        executeOnStateThread(() -> {
+            stopping = true;
+            boolean leading = replica.getStatus().role() == Replica.Role.LEADER
+                    && config.members().size() > 1;
+            replica.transferLeadership();
+            scheduleExit(leading ? HANDOVER_TIMEOUT_MS : 0);
+        });
+        if (!Uninterruptibles.awaitUninterruptibly(closed, Duration.ofMillis(STOP_TIMEOUT_MS))) {
+            LOGGER.warn("event=stop_timed_out timeout_ms={}", STOP_TIMEOUT_MS);
+        }
+    }
+
+    private void onStatusChanged(Replica.Status status) {
+        peers.setStatus(status);
+        if (stopping && status.leaderIndex() >= 0 && status.leaderIndex() != config.getLocalIndex()) {
+            scheduleExit(DRAIN_MS);
+        }
+    }
+
+    private void scheduleExit(long delayMs) {
+        eventLoop.schedule(
+                () -> {
+                    running = false;
+                },
+                delayMs,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private void close() {
+        api.close();
+        peers.close();
+        eventLoop.runNow();
+        replica.close();
+        directory.close();
+        try {
+            Files.deleteIfExists(config.pidFile());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOGGER.info("event=stopped node={}", config.node());
+        closed.countDown();
+    }
+
+    private DomainConfig readBootstrapConfig() {
+        return ProtoJson.read(config.bootstrapFile(), DomainConfig.newBuilder()).build();
+    }
+
+    private void awaitBind(ChannelFuture bind, int port) throws IOException {
+        while (!bind.isDone()) {
+            eventLoop.runNow();
+        }
+        if (!bind.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + config.getListenHost() + ":" + port + ": "
+                            + bind.cause().getMessage(),
+                    bind.cause());
+        }
+    }
+
+    /** Netty only logs what a task throws, which would leave the node running on state that may be inconsistent. */
+    private void executeOnStateThread(Runnable task) {
+        eventLoop.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error failure) {
+                fatalErrorHandler.accept(failure);
+            }
+        });
+    }
+
+    private static Executor createWorker() {
+        ThreadPoolExecutor worker = new ThreadPoolExecutor(
+                WORKER_THREAD_COUNT,
+                WORKER_THREAD_COUNT,
+                60,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("worker-", 1).factory());
+        worker.allowCoreThreadTimeOut(true);
+        return worker;
+    }
+}

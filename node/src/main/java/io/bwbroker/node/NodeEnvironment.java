@@ -1,0 +1,94 @@
+package io.bwbroker.node;
+
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.node.peer.Neighbours;
+import io.bwbroker.node.peer.PeerNetwork;
+import io.bwbroker.node.replication.Replica;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Signal;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the broker real clocks, randomness and the peer network. */
+final class NodeEnvironment implements BrokerEnvironment {
+    private final PeerNetwork peers;
+    private final FaultInjection faults;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+    private final EventLog eventLog;
+    private final RandomGenerator random = new SplittableRandom();
+    private final long startNanos = System.nanoTime();
+    private @Nullable Replica replica;
+
+    NodeEnvironment(PeerNetwork peers, FaultInjection faults, EventLoop eventLoop, Executor worker) {
+        this.peers = peers;
+        this.faults = faults;
+        this.eventLoop = eventLoop;
+        this.worker = worker;
+        this.eventLog = new EventLog(worker, this::getMonotonicMs);
+    }
+
+    /** The replica is constructed after the broker, which it drives. */
+    void setReplica(Replica newReplica) {
+        replica = newReplica;
+    }
+
+    @Override
+    public long getMonotonicMs() {
+        return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    @Override
+    public OptionalLong getMajorityTimeMs() {
+        return replica == null ? OptionalLong.empty() : replica.getMajorityTimeMs();
+    }
+
+    @Override
+    public long getLocalTimeMs() {
+        return System.currentTimeMillis() + faults.clockOffsetMs();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public long createSecret() {
+        return new SecureRandom().nextLong();
+    }
+
+    @Override
+    public void sendSignal(String domainId, Signal signal) {
+        Neighbours neighbours = peers.getNeighbours();
+        for (int copyCount = faults.drawCopyCount(random); copyCount > 0; copyCount--) {
+            if (faults.signalDelayMs() == 0) {
+                neighbours.sendSignal(domainId, signal);
+            } else {
+                eventLoop.schedule(
+                        () -> neighbours.sendSignal(domainId, signal), faults.signalDelayMs(), TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    @Override
+    public void onConfigCommitted(DomainConfig config) {
+        peers.setDirectory(config.getDirectory());
+        if (config.getTerms().getAdmission().getRulesCount() > 0) {
+            // Compiles the rules now, so that this node does not stall on them when it becomes the leader.
+            worker.execute(() -> ConfigValidator.validateTerms(config.getTerms()));
+        }
+    }
+
+    @Override
+    public void logEvent(String event, String reservationId, String detail) {
+        eventLog.writeEvent(event, reservationId, detail);
+    }
+}
