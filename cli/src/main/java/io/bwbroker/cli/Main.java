@@ -3,6 +3,7 @@ package io.bwbroker.cli;
 import io.bwbroker.cli.audit.AuditCommand;
 import io.bwbroker.cli.bench.BenchCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
+import io.bwbroker.cli.node.NodeCommand;
 import io.bwbroker.cli.topology.TopologyCommand;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.core.InvalidInputException;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
         description = "Reserves bandwidth end to end across independently run networks.",
         subcommands = {
             ClusterCommand.class,
+            NodeCommand.class,
             TopologyCommand.class,
             AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,

@@ -3,6 +3,7 @@ package io.bwbroker.cli.cluster;
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.topology.Federation;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,9 +22,13 @@ import picocli.CommandLine.Option;
             ClusterCommand.Init.class,
             ClusterCommand.Up.class,
             StatusCommand.class,
-            ClusterCommand.Down.class
+            ClusterCommand.Down.class,
+            ClusterCommand.Train.class
         })
 public final class ClusterCommand {
+    /** Fewer nodes start sooner without a cache than the training takes. */
+    private static final int MIN_NODE_COUNT_FOR_TRAINING = 40;
+
     private ClusterCommand() {}
 
     abstract static class DirectoryCommand implements Callable<Integer> {
@@ -92,8 +97,11 @@ public final class ClusterCommand {
             } else {
                 createLocalCluster();
             }
+            int nodeCount = clusterDirectory.readManifest().domains().stream()
+                    .mapToInt(domain -> domain.nodes().size())
+                    .sum();
+            createAotCacheIfWorthwhile(nodeCount);
             try (LocalCluster cluster = LocalCluster.open(directory)) {
-                int nodeCount = cluster.listNodes().size();
                 Duration timeout = timeoutS == null
                         ? LocalCluster.StartOptions.computeDefaultTimeout(nodeCount)
                         : Duration.ofSeconds(timeoutS);
@@ -137,6 +145,31 @@ public final class ClusterCommand {
                 System.out.println("Stopped " + cluster.stop(host) + " nodes. Their data is kept.");
             }
             return 0;
+        }
+    }
+
+    @Command(name = "train", description = "Creates the AOT cache with which nodes start faster and use less memory.")
+    static final class Train implements Callable<Integer> {
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            Installation installation = Installation.locateCurrent();
+            AotTraining.createCache(installation);
+            System.out.println(installation.getAotCacheFile());
+            return 0;
+        }
+    }
+
+    /** A failure costs only start-up time, so it is a warning. */
+    private static void createAotCacheIfWorthwhile(int nodeCount) throws InterruptedException {
+        Installation installation = Installation.locateCurrent();
+        if (nodeCount < MIN_NODE_COUNT_FOR_TRAINING || Files.exists(installation.getAotCacheFile())) {
+            return;
+        }
+        System.err.println("Creating the nodes' AOT cache, once for this installation.");
+        try {
+            AotTraining.createCache(installation);
+        } catch (IOException | RuntimeException failure) {
+            System.err.println("warning: the nodes start without an AOT cache: " + failure);
         }
     }
 

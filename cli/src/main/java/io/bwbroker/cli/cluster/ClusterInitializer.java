@@ -9,12 +9,12 @@ import io.bwbroker.cli.topology.Federation;
 import io.bwbroker.cli.topology.TopologyFile;
 import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.storage.DurableFiles;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.Link;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -100,9 +100,9 @@ final class ClusterInitializer {
         List<ClusterManifest.Domain> domains = Parallel.mapAll(
                 federation.domains(),
                 domain -> writeDomain(domain, requireNonNull(writers.get(domain.id())), publicDirectory, jvm));
-        syncPath(directory.getDomainsDirectory());
+        DurableFiles.syncPath(directory.getDomainsDirectory());
         new ClusterManifest(ClusterManifest.FORMAT_VERSION, domains).write(directory.path());
-        syncPath(directory.path());
+        DurableFiles.syncPath(directory.path());
     }
 
     private DomainDescriptor createDescriptor(String domainId, DomainWriter writer) {
@@ -141,7 +141,7 @@ final class ClusterInitializer {
         }
         try (Stream<Path> paths = Files.walk(domainDirectory.path())) {
             for (Path path : paths.toList()) {
-                syncPath(path);
+                DurableFiles.syncPath(path);
             }
         }
         return new ClusterManifest.Domain(
@@ -153,11 +153,5 @@ final class ClusterInitializer {
                 requireNonNull(membersByDomain.get(domain.id())).stream()
                         .map(member -> directory.describeNode(domain.id(), member.id(), jvm))
                         .toList());
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }
