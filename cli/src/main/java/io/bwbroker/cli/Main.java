@@ -3,7 +3,16 @@ package io.bwbroker.cli;
 import io.bwbroker.cli.audit.AuditCommand;
 import io.bwbroker.cli.bench.BenchCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
+import io.bwbroker.cli.console.ConsoleCommand;
 import io.bwbroker.cli.node.NodeCommand;
+import io.bwbroker.cli.reservation.DirectoryCommand;
+import io.bwbroker.cli.reservation.GetCommand;
+import io.bwbroker.cli.reservation.ListCommand;
+import io.bwbroker.cli.reservation.QuoteCommand;
+import io.bwbroker.cli.reservation.ReleaseCommand;
+import io.bwbroker.cli.reservation.ReserveCommand;
+import io.bwbroker.cli.schedule.BookCommand;
+import io.bwbroker.cli.statement.StatementCommand;
 import io.bwbroker.cli.topology.TopologyCommand;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.core.InvalidInputException;
@@ -29,6 +38,15 @@ import picocli.CommandLine.Command;
             ClusterCommand.class,
             NodeCommand.class,
             TopologyCommand.class,
+            ReserveCommand.class,
+            QuoteCommand.class,
+            GetCommand.class,
+            ReleaseCommand.class,
+            ListCommand.class,
+            DirectoryCommand.class,
+            BookCommand.class,
+            StatementCommand.class,
+            ConsoleCommand.class,
             AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,
             BenchCommand.class,

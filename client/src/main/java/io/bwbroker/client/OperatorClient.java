@@ -3,6 +3,7 @@ package io.bwbroker.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.client.Transport.Call;
 import java.io.BufferedReader;
@@ -47,12 +48,12 @@ public final class OperatorClient implements AutoCloseable {
             @Nullable String detail,
             Instant time) {}
 
-    /** A charge or a credit. {@code downstreamDomain} is null in the last domain of the path. */
+    /** A charge, or a credit to {@code payer}. {@code downstreamDomain} is null in the last domain of the path. */
     public record LedgerEntry(
             long seq,
             String reservationId,
             long amountMicros,
-            String payer,
+            @JsonAlias("payee") String payer,
             long downstreamMicros,
             @Nullable String downstreamDomain,
             Instant time,

@@ -1,0 +1,82 @@
+package io.bwbroker.cli.console;
+
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.client.OperatorClient.NodeStatus;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Polls one domain: the status of its nodes and, for its operator, its link loads and setups. Thread-safe. */
+final class DomainMonitor {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(4);
+    /** An average over a longer time, such as after the page was hidden, is not a current rate. */
+    private static final Duration MAX_RATE_INTERVAL = Duration.ofSeconds(15);
+
+    /** {@code role} is a node's own, or {@code down}, or {@code unknown} before the first poll ends. */
+    record NodeHealth(URI url, String role, boolean ready) {}
+
+    private final OperatorClient client;
+    private final boolean operator;
+    private final List<NodeMonitor> nodes;
+    private final PolledValue<List<LinkLoad>> links;
+
+    DomainMonitor(OperatorClient client, boolean operator) {
+        this.client = client;
+        this.operator = operator;
+        this.nodes =
+                client.getEndpoint().nodeUrls().stream().map(NodeMonitor::new).toList();
+        this.links = new PolledValue<>(client::listLinks, POLL_TIMEOUT, 0);
+    }
+
+    String getDomainId() {
+        return client.getEndpoint().id();
+    }
+
+    List<NodeHealth> pollHealth() {
+        return nodes.stream().map(NodeMonitor::pollHealth).toList();
+    }
+
+    List<LinkLoad> pollLinks() {
+        return operator ? links.poll().orElse(List.of()) : List.of();
+    }
+
+    /** Only a leader counts setups, so followers are not scraped. */
+    SetupHistogram pollSetupRates() {
+        return nodes.stream()
+                .filter(node -> operator && node.pollHealth().role().equals("leader"))
+                .flatMap(node -> node.setupRates.poll().stream())
+                .reduce(SetupHistogram.EMPTY, SetupHistogram::add);
+    }
+
+    private final class NodeMonitor {
+        private final URI url;
+        private final PolledValue<NodeStatus> status;
+        private final PolledValue<SetupHistogram> setupRates = new PolledValue<>(this::scrapeRates, POLL_TIMEOUT, 0);
+        private @Nullable SetupHistogram lastCounts;
+        private long lastScrapeNanos;
+
+        NodeMonitor(URI url) {
+            this.url = url;
+            this.status = new PolledValue<>(() -> client.getStatus(url), POLL_TIMEOUT, 0);
+        }
+
+        NodeHealth pollHealth() {
+            return status.poll()
+                    .map(current -> new NodeHealth(url, current.role(), current.ready()))
+                    .orElseGet(() -> new NodeHealth(url, status.hasFailed() ? "down" : "unknown", false));
+        }
+
+        private SetupHistogram scrapeRates() {
+            SetupHistogram counts = SetupHistogram.parse(client.getMetrics(url));
+            long elapsedNanos = System.nanoTime() - lastScrapeNanos;
+            SetupHistogram rates = lastCounts == null || elapsedNanos > MAX_RATE_INTERVAL.toNanos()
+                    ? SetupHistogram.EMPTY
+                    : counts.computeRates(lastCounts, elapsedNanos / 1e9);
+            lastCounts = counts;
+            lastScrapeNanos += elapsedNanos;
+            return rates;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.bwbroker.cli.console;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+
+/** The JSON body of a call from the page. A missing or mistyped field ends the call with status 400. */
+record Parameters(JsonNode body) {
+    String getText(String field) {
+        if (!body.path(field).isTextual()) {
+            throw new HttpException(400, field + " must be a string");
+        }
+        return body.path(field).asText();
+    }
+
+    int getCount(String field) {
+        if (!body.path(field).isInt() || body.path(field).asInt() < 0) {
+            throw new HttpException(400, field + " must be an integer from 0 to " + Integer.MAX_VALUE);
+        }
+        return body.path(field).asInt();
+    }
+
+    Instant getTime(String field) {
+        try {
+            return Instant.parse(getText(field));
+        } catch (DateTimeParseException failure) {
+            throw new HttpException(400, field + " must be an RFC 3339 time");
+        }
+    }
+
+    boolean has(String field) {
+        return body.hasNonNull(field);
+    }
+
+    boolean getFlag(String field) {
+        return body.path(field).booleanValue();
+    }
+}

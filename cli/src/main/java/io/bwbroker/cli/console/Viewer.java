@@ -1,0 +1,113 @@
+package io.bwbroker.cli.console;
+
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Directory;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.OperatorClient;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credentials that one console uses. The console has no other access, so it cannot show more than they allow.
+ *
+ * @param customer null, as is {@code federation}, without a customer token
+ * @param statusClients clients without a token, for the public node status of every configured domain
+ */
+record Viewer(
+        @Nullable String customer,
+        @Nullable FederationClient federation,
+        SortedMap<String, OperatorClient> operators,
+        SortedMap<String, OperatorClient> statusClients,
+        boolean readOnly)
+        implements AutoCloseable {
+
+    static Viewer open(Connection connection, ConsoleOptions options) {
+        Set<String> unknownDomains = new HashSet<>(options.domainIds);
+        SortedMap<String, OperatorClient> operators = new TreeMap<>();
+        SortedMap<String, OperatorClient> statusClients = new TreeMap<>();
+        for (Domain domain : connection.getManifest().domains()) {
+            unknownDomains.remove(domain.id());
+            if (options.view != ConsoleOptions.View.CUSTOMER
+                    && options.includesDomain(domain.id())
+                    && domain.operatorToken() != null) {
+                operators.put(domain.id(), connection.openOperator(domain.id()));
+            }
+            statusClients.put(
+                    domain.id(),
+                    operators.containsKey(domain.id())
+                            ? operators.get(domain.id())
+                            : new OperatorClient(connection.createEndpoint(domain), ""));
+        }
+        if (!unknownDomains.isEmpty()) {
+            throw new CommandException("--domain names " + unknownDomains + ", which cluster.json does not list");
+        }
+        Map<String, BrokerClient> origins = new HashMap<>();
+        if (options.view != ConsoleOptions.View.OPERATOR
+                && !connection.listCustomers().isEmpty()) {
+            origins.putAll(connection.openFederation().getClientsByOrigin());
+            origins.keySet().removeIf(origin -> !options.includesDomain(origin));
+        }
+        if (origins.isEmpty() && operators.isEmpty()) {
+            throw new CommandException("cluster.json has no token that matches --view and --domain");
+        }
+        return origins.isEmpty()
+                ? new Viewer(null, null, operators, statusClients, true)
+                : new Viewer(
+                        connection.getCustomer(),
+                        new FederationClient(origins),
+                        operators,
+                        statusClients,
+                        options.readOnly);
+    }
+
+    Directory fetchDirectory() {
+        return federation != null
+                ? federation.getDirectory()
+                : operators.firstEntry().getValue().getDirectory();
+    }
+
+    FederationClient requireCustomer() {
+        if (federation == null) {
+            throw new HttpException(403, "this view has no customer token");
+        }
+        return federation;
+    }
+
+    BrokerClient requireOrigin(String origin) {
+        if (!requireCustomer().getClientsByOrigin().containsKey(origin)) {
+            throw new HttpException(403, "this view has no customer token for domain " + origin);
+        }
+        return requireCustomer().getClient(origin);
+    }
+
+    BrokerClient requireWritableOrigin(String origin) {
+        if (readOnly) {
+            throw new HttpException(403, "this view is read-only");
+        }
+        return requireOrigin(origin);
+    }
+
+    OperatorClient requireOperator(String domainId) {
+        OperatorClient operator = operators.get(domainId);
+        if (operator == null) {
+            throw new HttpException(403, "this view has no operator token for domain " + domainId);
+        }
+        return operator;
+    }
+
+    @Override
+    public void close() {
+        statusClients.values().forEach(OperatorClient::close);
+        if (federation != null) {
+            federation.close();
+        }
+    }
+}

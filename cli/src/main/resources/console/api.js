@@ -1,0 +1,41 @@
+const TOKEN_STORAGE_KEY = "bwbroker.session";
+
+/**
+ * Calls the console's server, and throws an Error with its explanation on failure.
+ * @template {keyof ApiResults} Operation
+ * @param {Operation} operation
+ * @param {object} parameters
+ * @param {string | null} secret
+ * @returns {Promise<ApiResults[Operation]>}
+ */
+export async function callApi(operation, parameters = {}, secret = localStorage.getItem(TOKEN_STORAGE_KEY)) {
+  const response = await fetch(`api/${operation}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
+    body: JSON.stringify(parameters),
+  }).catch(() => {
+    throw new Error("The console's process does not answer.");
+  });
+  const body = await response.json();
+  if (response.status === 401) {
+    throw new Error(`Open the latest link that "bwbroker console" printed: ${body.detail}.`);
+  }
+  if (!response.ok) {
+    throw new Error(response.status === 504 ? `The outcome is unknown; retry. ${body.detail}` : body.detail);
+  }
+  return body;
+}
+
+/** Exchanges the one-time key in the URL, if there is one, for a session, and returns the viewer's context. */
+export async function signIn() {
+  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  history.replaceState(null, "", location.pathname);
+  if (key) {
+    // A used key is harmless if this browser already has a session; otherwise the next call reports it.
+    const session = await callApi("session", {}, key).catch(() => undefined);
+    if (session) {
+      localStorage.setItem(TOKEN_STORAGE_KEY, session.token);
+    }
+  }
+  return callApi("context");
+}

@@ -1,0 +1,141 @@
+import { callApi } from "./api.js";
+import { createButton, createError, createHtml, createSvg, updateChildren } from "./dom.js";
+import { formatGbps, formatNumber, formatTime } from "./format.js";
+
+const HOUR_MS = 3_600_000;
+const SPANS_MS = new Map([
+  ["6 h", 6 * HOUR_MS],
+  ["Day", 24 * HOUR_MS],
+  ["Week", 168 * HOUR_MS],
+  ["Month", 720 * HOUR_MS],
+  ["Year", 8760 * HOUR_MS],
+]);
+const PLOT = { left: 44, top: 20, width: 320, height: 170 };
+
+/**
+ * @param {CalendarStep[]} steps each lasts until the next
+ * @param {number} fromMs
+ * @param {number} spanMs
+ * @param {number} capacityMbps
+ */
+function drawChart(steps, fromMs, spanMs, capacityMbps) {
+  const maxMbps = Math.max(1, capacityMbps, ...steps.map((step) => step.total_mbps));
+  const [right, bottom] = [PLOT.left + PLOT.width, PLOT.top + PLOT.height];
+  const getX = (/** @type {number} */ timeMs) => PLOT.left + ((timeMs - fromMs) / spanMs) * PLOT.width;
+  const getY = (/** @type {number} */ mbps) => bottom - (mbps / maxMbps) * PLOT.height;
+  const grid = [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
+    const y = getY(fraction * capacityMbps);
+    return [
+      createSvg("line", { class: fraction === 1 ? "capacity" : "", x1: PLOT.left, x2: right, y1: y, y2: y }),
+      createSvg(
+        "text",
+        { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" },
+        formatNumber(Math.round((fraction * capacityMbps) / 100) / 10),
+      ),
+    ];
+  });
+  const bars = steps.map((step, index) => {
+    const x = getX(Date.parse(step.time));
+    const width = (index + 1 < steps.length ? getX(Date.parse(steps[index + 1].time)) : right) - x;
+    const [committedY, totalY] = [getY(step.committed_mbps), getY(step.total_mbps)];
+    return createSvg(
+      "g",
+      { class: "step", "shape-rendering": "crispEdges" },
+      createSvg("title", {}, `${formatTime(step.time)} UTC: ${formatGbps(step.committed_mbps)} committed`),
+      createSvg("rect", { class: "held", x, width, y: totalY, height: committedY - totalY }),
+      createSvg("rect", { class: "committed", x, width, y: committedY, height: bottom - committedY }),
+    );
+  });
+  const times = ["start", "middle", "end"].map((anchor, index) => {
+    const timeMs = fromMs + (index * spanMs) / 2;
+    const position = { x: getX(timeMs), "text-anchor": anchor };
+    const [date, time] = formatTime(timeMs).split(" ");
+    return createSvg(
+      "g",
+      {},
+      createSvg("text", { ...position, y: bottom + 15 }, time),
+      createSvg("text", { ...position, y: bottom + 29 }, date),
+    );
+  });
+  const unit = createSvg("text", { x: PLOT.left - 6, y: 10, "text-anchor": "end" }, "Gbps");
+  return createSvg(
+    "svg",
+    { class: "calendar", viewBox: `0 0 ${right + 2} ${bottom + 34}` },
+    unit,
+    ...grid,
+    ...bars,
+    ...times,
+  );
+}
+
+/**
+ * Returns a chart of a link's load over time, with buttons that select the period.
+ * @param {string} owner
+ * @param {string} linkId
+ */
+export function createCalendar(owner, linkId) {
+  const chart = createHtml("div");
+  const controls = createHtml("div", { class: "row" });
+  let fromMs = Math.floor(Date.now() / HOUR_MS) * HOUR_MS;
+  let spanMs = 24 * HOUR_MS;
+  let capacityMbps = 0;
+  let runningCount = 0;
+
+  async function loadChart() {
+    const [requestedFromMs, requestedSpanMs] = [fromMs, spanMs];
+    runningCount++;
+    const content = await callApi("calendar", {
+      owner,
+      link: linkId,
+      from: new Date(fromMs),
+      to: new Date(fromMs + spanMs),
+    }).then((steps) => drawChart(steps, requestedFromMs, requestedSpanMs, capacityMbps), createError);
+    runningCount--;
+    if (requestedFromMs === fromMs && requestedSpanMs === spanMs) {
+      updateChildren(chart, [content]);
+    }
+  }
+
+  /**
+   * @param {number} newFromMs
+   * @param {number} newSpanMs
+   */
+  function selectPeriod(newFromMs, newSpanMs) {
+    [fromMs, spanMs] = [newFromMs, newSpanMs];
+    for (const [button, span] of spanButtons) {
+      button.ariaPressed = String(span === spanMs);
+    }
+    loadChart();
+  }
+
+  const spanButtons = new Map(
+    [...SPANS_MS].map(([label, span]) => [
+      createButton(label, () => selectPeriod(fromMs, span), { "aria-pressed": String(span === spanMs) }),
+      span,
+    ]),
+  );
+  controls.append(
+    createButton("‹", () => selectPeriod(fromMs - spanMs, spanMs), { "aria-label": "Earlier" }),
+    ...spanButtons.keys(),
+    createButton("›", () => selectPeriod(fromMs + spanMs, spanMs), { "aria-label": "Later" }),
+  );
+  return {
+    elements: [
+      createHtml("h3", {}, "Calendar (UTC)"),
+      controls,
+      chart,
+      createHtml(
+        "small",
+        { class: "muted" },
+        "Blue is committed, yellow is held, and the dashed line is the capacity.",
+      ),
+    ],
+    /** @param {number} currentCapacityMbps */
+    refresh(currentCapacityMbps) {
+      capacityMbps = currentCapacityMbps;
+      if (runningCount === 0) {
+        loadChart();
+      }
+    },
+  };
+}

@@ -1,0 +1,128 @@
+// Strings become text nodes or attribute values only. The server's CSP forbids parsing them as HTML.
+
+/** @typedef {Record<string, string | number>} Attributes */
+/** @typedef {Node | string} Child */
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, String(value));
+  }
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+export function createHtml(tag, attributes = {}, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @template {keyof SVGElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+export function createSvg(tag, attributes = {}, ...children) {
+  return populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/**
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} type
+ */
+export function getElement(id, type) {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) {
+    throw new Error(`#${id} is not a ${type.name}`);
+  }
+  return element;
+}
+
+/**
+ * Replaces the children of `parent` only if they differ, so that a poll does not disturb focus or selection.
+ * @param {Element} parent
+ * @param {Element[]} children
+ */
+export function updateChildren(parent, children) {
+  if (
+    parent.children.length !== children.length ||
+    children.some((child, index) => !child.isEqualNode(parent.children[index]))
+  ) {
+    parent.replaceChildren(...children);
+  }
+}
+
+/**
+ * @param {string} label
+ * @param {() => void} listener
+ * @param {Attributes} attributes
+ */
+export function createButton(label, listener, attributes = { class: "reference" }) {
+  const button = createHtml("button", { type: "button", ...attributes }, label);
+  button.addEventListener("click", listener);
+  return button;
+}
+
+/** @param {string} status */
+export function createBadge(status) {
+  return createHtml("span", { class: "badge", "data-status": status }, status);
+}
+
+/**
+ * Returns a line with its children spread from left to right.
+ * @param {Child[]} children
+ */
+export function createRow(...children) {
+  return createHtml("div", { class: "row" }, ...children);
+}
+
+/** @param {Record<string, Child | undefined>} fields those without a value are omitted */
+export function createFields(fields) {
+  const entries = Object.entries(fields).flatMap(([name, value]) =>
+    value ? [createHtml("dt", {}, name), createHtml("dd", {}, value)] : [],
+  );
+  return createHtml("dl", {}, ...entries);
+}
+
+/**
+ * @param {App} app
+ * @param {string} title
+ */
+export function createPanelHeading(app, title) {
+  return createRow(createHtml("h2", {}, title), createButton("×", app.showSummary, { "aria-label": "Close" }));
+}
+
+/** @param {unknown} failure */
+export function createError(failure) {
+  return createHtml("p", { class: "error" }, failure instanceof Error ? failure.message : String(failure));
+}
+
+/**
+ * Disables the buttons in `controls` while `action` runs, and shows its failure in `output`.
+ * @param {Element} controls
+ * @param {Element} output
+ * @param {() => Promise<void>} action
+ */
+export async function runAction(controls, output, action) {
+  const buttons = [...controls.querySelectorAll("button")];
+  for (const button of buttons) {
+    button.disabled = true;
+  }
+  output.replaceChildren();
+  await action().catch((failure) => output.replaceChildren(createError(failure)));
+  for (const button of buttons) {
+    button.disabled = false;
+  }
+}

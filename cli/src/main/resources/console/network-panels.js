@@ -1,0 +1,146 @@
+import { createCalendar } from "./calendar.js";
+import {
+  createBadge,
+  createButton,
+  createFields,
+  createHtml,
+  createPanelHeading,
+  createRow,
+  updateChildren,
+} from "./dom.js";
+import { computeUtilization, formatEndpoints, formatGbps, formatUtilization, getLoadClass } from "./format.js";
+
+const BUSIEST_LINK_COUNT = 20;
+
+/**
+ * @param {App} app
+ * @param {string} linkId
+ * @param {LinkLoad} [load]
+ */
+function createLinkRow(app, linkId, load) {
+  const link = app.context.directory.links.find((candidate) => candidate.id === linkId);
+  const name = createHtml(
+    "span",
+    {},
+    createButton(linkId, () => app.showLink(linkId)),
+    createHtml("span", { class: "muted" }, ` ${link ? formatEndpoints(link) : "access"}`),
+  );
+  if (!load) {
+    return createHtml("div", {}, name);
+  }
+  const bar = createHtml("div");
+  bar.style.width = formatUtilization(load);
+  return createHtml(
+    "div",
+    { class: `load-row ${getLoadClass(load)}` },
+    name,
+    createHtml("div", { class: "meter" }, bar),
+    createHtml("span", { class: "number" }, formatUtilization(load)),
+  );
+}
+
+/** @param {LinkLoad[]} loads */
+function sortByUtilization(loads) {
+  return loads.toSorted((first, second) => computeUtilization(second) - computeUtilization(first));
+}
+
+/**
+ * @param {App} app
+ * @returns {Panel}
+ */
+export function createSummaryPanel(app) {
+  const operator = app.context.operator_domains.length > 0;
+  const rows = createHtml("div");
+  const hint = operator
+    ? "The peak of committed and held bandwidth from now on. Select a link for its calendar."
+    : "Select a reservation to see each carrier's decision and charge. Only a link's operator can see its load.";
+  app.highlight();
+  return {
+    elements: [
+      createHtml("h2", {}, operator ? "Busiest links" : "Details"),
+      createHtml("p", { class: "muted" }, hint),
+      rows,
+    ],
+    update(overview) {
+      const loads = sortByUtilization(overview.links).slice(0, BUSIEST_LINK_COUNT);
+      updateChildren(
+        rows,
+        loads.map((load) => createLinkRow(app, load.id, load)),
+      );
+    },
+  };
+}
+
+/**
+ * @param {App} app
+ * @param {string} domainId
+ * @returns {Panel}
+ */
+export function createDomainPanel(app, domainId) {
+  const { directory } = app.context;
+  const linkIds = directory.links.filter((link) => link.a === domainId || link.b === domainId).map((link) => link.id);
+  const ids = [...linkIds, ...directory.sites.filter((site) => site.domain === domainId).map((site) => site.id)];
+  const [nodeRows, linkRows] = [createHtml("div"), createHtml("div")];
+  app.highlight({ domains: [domainId], links: linkIds });
+  return {
+    elements: [
+      createPanelHeading(app, `Carrier ${domainId}`),
+      createHtml("h3", {}, "Broker nodes"),
+      nodeRows,
+      createHtml("h3", {}, "Links and sites"),
+      linkRows,
+    ],
+    update(overview) {
+      const nodes = (overview.nodes_by_domain[domainId] ?? []).map((node) =>
+        createRow(node.url, createBadge(node.role)),
+      );
+      updateChildren(
+        nodeRows,
+        nodes.length > 0 ? nodes : [createHtml("p", { class: "muted" }, "Not in cluster.json.")],
+      );
+      const loads = sortByUtilization(overview.links.filter((load) => ids.includes(load.id)));
+      updateChildren(linkRows, [
+        ...loads.map((load) => createLinkRow(app, load.id, load)),
+        ...ids.filter((id) => !loads.some((load) => load.id === id)).map((id) => createLinkRow(app, id)),
+      ]);
+    },
+  };
+}
+
+/**
+ * @param {App} app
+ * @param {string} linkId an inter-domain link, or a site for its access link
+ * @returns {Panel}
+ */
+export function createLinkPanel(app, linkId) {
+  const { directory, operator_domains } = app.context;
+  const link = directory.links.find((candidate) => candidate.id === linkId);
+  const owner = link?.owner ?? directory.sites.find((site) => site.id === linkId)?.domain ?? "";
+  const calendar = operator_domains.includes(owner) ? createCalendar(owner, linkId) : undefined;
+  const fields = createHtml("div");
+  app.highlight({ domains: link ? [link.a, link.b] : [owner], links: [linkId] });
+  return {
+    elements: [
+      createPanelHeading(app, `${link ? "Link" : "Access link"} ${linkId}`),
+      fields,
+      ...(calendar?.elements ?? [
+        createHtml("p", { class: "muted" }, "Only the owner can see this link's load and calendar."),
+      ]),
+    ],
+    update(overview) {
+      const load = overview.links.find((candidate) => candidate.id === linkId);
+      updateChildren(fields, [
+        createFields({
+          Between: link && formatEndpoints(link),
+          Owner: owner && createButton(owner, () => app.showDomain(owner)),
+          Capacity: load && formatGbps(load.capacity_mbps),
+          "Peak committed": load && formatGbps(load.peak_committed_mbps),
+          "Peak with holds": load && `${formatGbps(load.peak_total_mbps)} (${formatUtilization(load)})`,
+        }),
+      ]);
+      if (load) {
+        calendar?.refresh(load.capacity_mbps);
+      }
+    },
+  };
+}

@@ -1,0 +1,135 @@
+// The JSON that ConsoleApi returns, and what the page's modules share.
+
+interface Link {
+  id: string;
+  a: string;
+  b: string;
+  owner: string;
+  one_way: boolean;
+}
+interface Directory {
+  currency: string;
+  domains: { id: string; nodes: { id: string; url: string }[] }[];
+  links: Link[];
+  sites: { id: string; domain: string }[];
+}
+interface Context {
+  customer?: string;
+  origins: string[];
+  operator_domains: string[];
+  read_only: boolean;
+  directory: Directory;
+}
+interface NodeHealth {
+  url: string;
+  role: string;
+  ready: boolean;
+}
+interface LinkLoad {
+  id: string;
+  capacity_mbps: number;
+  peak_committed_mbps: number;
+  peak_total_mbps: number;
+}
+interface Overview {
+  nodes_by_domain: Record<string, NodeHealth[]>;
+  links: LinkLoad[];
+  setups_per_second: number;
+  median_ms?: number;
+  p99_ms?: number;
+}
+interface CalendarStep {
+  time: string;
+  committed_mbps: number;
+  total_mbps: number;
+}
+interface Refusal {
+  reason: string;
+  domain?: string;
+  link?: string;
+  rule?: string;
+  detail?: string;
+}
+interface Hop {
+  domain: string;
+  decision: string;
+  charge_micros?: number;
+  credit_micros?: number;
+}
+interface Route {
+  path: string[];
+  hops: Hop[];
+  total_micros?: number;
+  refusal?: Refusal;
+}
+interface Quote extends Route {
+  available: boolean;
+}
+interface Feed {
+  request_id: string;
+  source: string;
+  destination: string;
+  mbps: number;
+  start: string;
+  end: string;
+}
+interface Reservation extends Feed, Route {
+  reservation_id: string;
+  outcome: string;
+  state?: string;
+  credit_micros?: number;
+  earlier_refusals: Refusal[];
+  released_at?: string;
+  extends?: string;
+  diverse_from?: string;
+}
+interface ReservationSummary extends Feed {
+  origin: string;
+  status: string;
+  total_micros?: number;
+}
+interface ReservationPage {
+  reservations: ReservationSummary[];
+  page_index: number;
+  page_size: number;
+  match_count: number;
+  total_count: number;
+  loading_origin_count: number;
+  failed_origins: string[];
+}
+interface ApiResults {
+  session: { token: string };
+  context: Context;
+  overview: Overview;
+  calendar: CalendarStep[];
+  search: ReservationPage;
+  get: Reservation;
+  quote: Quote[];
+  book: Reservation[];
+  extend: Reservation;
+  release: Reservation;
+}
+
+/** What the map emphasizes. A `route` is drawn as one path. */
+interface MapHighlight {
+  domains: string[];
+  links: string[];
+  route?: boolean;
+  refusal?: Refusal;
+}
+
+/** The content of the details area. `update` runs at once, and after each poll while the panel is shown. */
+interface Panel {
+  elements: Element[];
+  update(overview: Overview): void;
+}
+
+interface App {
+  context: Context;
+  showSummary(): void;
+  showDomain(domainId: string): void;
+  showLink(linkId: string): void;
+  showReservation(origin: string, requestId: string): void;
+  highlight(highlight?: MapHighlight): void;
+  refreshList(): void;
+}
