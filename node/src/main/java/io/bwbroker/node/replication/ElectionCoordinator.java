@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.common.message.VoteResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -26,13 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class ElectionCoordinator {
     /** After the first contact, how long a starting member waits for the others' records before it takes part. */
     private static final long WITNESS_WAIT_MS = 500;
+    /** After the first contact, how long a starting member supports only the best log that it can reach. */
+    private static final long BEST_LOG_WAIT_MS = 2000;
     /** Lets the members that lost the leader at the same moment learn each other's progress. */
     private static final long PROGRESS_EXCHANGE_MS = 3;
     /** The delay of a member's pre-vote for each member that is a better candidate. */
     private static final long STAGGER_MS = 25;
     /** How long a member that granted a pre-vote suspends its own, so that the vote is not split. */
     private static final long YIELD_MS = 100;
-    /** The pause between two elections while the leader stays disconnected. */
+    /** The pause between two elections while the leader stays silent. */
     private static final long RETRY_DELAY_MS = 50;
 
     private final ReplicaEnvironment environment;
@@ -47,6 +50,7 @@ final class ElectionCoordinator {
 
     private final Set<Integer> contactedMembers = new HashSet<>();
     private long witnessDeadlineMs = Long.MAX_VALUE;
+    private long bestLogDeadlineMs = Long.MAX_VALUE;
     /** Incoming pre-votes, by sender, that wait until this follower learns whether its leader is alive. */
     private final Map<Integer, Request> heldPreVotes = new TreeMap<>();
     /** The members whose pending request is a pre-vote that has not been sent. */
@@ -55,7 +59,9 @@ final class ElectionCoordinator {
     private @Nullable ProspectiveState prospective;
     private long prospectiveStartMs;
     private boolean preVoteSent;
+    /** Whether the leader has been heard since it last timed out or disconnected. */
     private boolean leaderAlive;
+
     private long yieldDeadlineMs;
 
     ElectionCoordinator(
@@ -79,17 +85,19 @@ final class ElectionCoordinator {
     }
 
     boolean isElectable() {
-        return !guard.isRecovering() && storeComplete.getAsBoolean();
+        return !guard.isExcluded() && storeComplete.getAsBoolean();
     }
 
     void handleHeader(int senderIndex, MessageHeader header) {
         if (contactedMembers.add(senderIndex)) {
             boolean allContacted = contactedMembers.size() == environment.memberCount() - 1;
             witnessDeadlineMs = allContacted ? 0 : Math.min(witnessDeadlineMs, clock.milliseconds() + WITNESS_WAIT_MS);
+            bestLogDeadlineMs = Math.min(bestLogDeadlineMs, clock.milliseconds() + BEST_LOG_WAIT_MS);
         }
         if (header.leading() && header.term() == quorum.epoch()) {
             trackState();
             leaderAlive = true;
+            bestLogDeadlineMs = 0;
             answerHeldPreVotes();
         }
     }
@@ -107,11 +115,11 @@ final class ElectionCoordinator {
     /** Handles a vote request. {@code senderDiskLost} may be true before the sender itself knows. */
     void handleVoteRequest(int senderIndex, Request request, boolean senderDiskLost) {
         heldPreVotes.remove(senderIndex);
-        if (senderDiskLost) {
+        if (senderDiskLost && (guard.excludesRecoveringMembers() || guard.isRecovering())) {
             refuseVoteRequest(senderIndex, request);
         } else if (isPreVote(request.data())
                 && quorum.isFollower()
-                && links.isConnected(engine.getFollowedIndex())
+                && leaderAlive
                 && getPartition(request.data()).replicaEpoch() == quorum.epoch()) {
             // The sender may have noticed the leader's failure first, and a rejection would cost it an election
             // timeout.
@@ -175,15 +183,14 @@ final class ElectionCoordinator {
         if (current == prospective) {
             return;
         }
+        ProspectiveState previous = prospective;
         prospective = current;
         if (current != null) {
             prospectiveStartMs = clock.milliseconds();
             preVoteSent = false;
             leaderAlive = false;
             links.broadcastHeartbeat();
-        } else if (options.electOnDisconnect()
-                && quorum.isFollower()
-                && !links.isConnected(engine.getFollowedIndex())) {
+        } else if (previous != null && quorum.isFollower() && quorum.epoch() == previous.epoch() && !leaderAlive) {
             engine.setFetchTimeout(RETRY_DELAY_MS);
         }
     }
@@ -211,7 +218,7 @@ final class ElectionCoordinator {
 
     private void sendVoteRequest(RaftRequest.Outbound request) {
         int memberIndex = request.destination().id();
-        if (isElectable() && mayVote() && links.isConnected(memberIndex)) {
+        if (isElectable() && mayVoteFor(environment.localIndex()) && links.isConnected(memberIndex)) {
             links.sendMessage(memberIndex, new Request(request.correlationId(), request.data()));
         } else {
             engine.getChannel().failRequest(memberIndex);
@@ -224,7 +231,7 @@ final class ElectionCoordinator {
     }
 
     private void answerVoteRequest(int senderIndex, Request request) {
-        if (!mayVote()) {
+        if (!mayVoteFor(senderIndex)) {
             refuseVoteRequest(senderIndex, request);
             return;
         }
@@ -243,23 +250,27 @@ final class ElectionCoordinator {
         links.sendMessage(senderIndex, new Response(request.correlationId(), response));
     }
 
-    private boolean mayVote() {
-        return clock.milliseconds() >= witnessDeadlineMs
-                && !(guard.isRecovering() && guard.excludesRecoveringMembers());
+    private boolean mayVoteFor(int candidateIndex) {
+        if (clock.milliseconds() < witnessDeadlineMs || guard.isExcluded()) {
+            return false;
+        }
+        // A rollback that no record shows yet must not elect a log that lacks what another reachable member holds.
+        return clock.milliseconds() >= bestLogDeadlineMs
+                || getElectablePeers()
+                        .allMatch(index -> guard.getRecord(index).compareLog(guard.getRecord(candidateIndex)) <= 0);
     }
 
-    private int countBetterCandidates() {
-        int candidateCount = 0;
-        for (int index = 0; index < environment.memberCount(); index++) {
+    private IntStream getElectablePeers() {
+        return IntStream.range(0, environment.memberCount()).filter(index -> {
             MessageHeader header = links.getLastHeader(index);
-            if (header != null
-                    && header.electable()
-                    && index != quorum.leaderIdOrSentinel()
-                    && isBetterCandidate(index)) {
-                candidateCount++;
-            }
-        }
-        return candidateCount;
+            return header != null && header.electable();
+        });
+    }
+
+    private long countBetterCandidates() {
+        return getElectablePeers()
+                .filter(index -> index != quorum.leaderIdOrSentinel() && isBetterCandidate(index))
+                .count();
     }
 
     private boolean isBetterCandidate(int memberIndex) {

@@ -81,11 +81,15 @@ final class LostDiskGuard {
     }
 
     /**
-     * Returns whether the votes and acknowledgements of a member that lost its disk are ignored. In a group of two they
-     * are needed for any majority, and are safe: the other member holds every committed entry and is the only candidate.
+     * Returns whether a member that lost its disk is excluded from elections and commits. In a group of two it need not
+     * be: the other member holds every committed entry, and votes only for a log that is as complete as its own.
      */
     boolean excludesRecoveringMembers() {
         return records.length > 2;
+    }
+
+    boolean isExcluded() {
+        return recovering && excludesRecoveringMembers();
     }
 
     Progress getRecord(int memberIndex) {
@@ -130,7 +134,7 @@ final class LostDiskGuard {
         writeGuardState(metadata, recovering, updateLocalRecord());
     }
 
-    /** Accepts a leader's {@link MessageHeader#recoveryOffset}. */
+    /** Accepts a {@link MessageHeader#recoveryOffset}, or the offset at which this member gained leadership. */
     void offerRecoveryOffset(long offset) {
         if (recovering && recoveryOffset == 0) {
             recoveryOffset = offset;

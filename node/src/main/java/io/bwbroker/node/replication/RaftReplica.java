@@ -79,7 +79,9 @@ public final class RaftReplica implements Replica {
         importer = new StoreImporter(environment, clock, storage, applier, engine, links);
 
         applier.restoreState();
-        status = new Status(elections.isElectable() ? Role.FOLLOWER : Role.RECOVERING, quorum.epoch(), -1, false);
+        status = new Status(isRecovering() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
+        // The call only has to wake the state thread: the poll that follows reads the durable end offset.
+        log.setDurabilityListener(() -> {});
         environment.transport().setListener(links);
     }
 
@@ -117,6 +119,9 @@ public final class RaftReplica implements Replica {
         compactor.poll();
         delayMs = Math.min(delayMs, exporter.poll());
         delayMs = Math.min(delayMs, importer.poll());
+        if (proposer.isLeading() && !guard.excludesRecoveringMembers()) {
+            guard.offerRecoveryOffset(applier.getPosition().offset());
+        }
         delayMs = Math.min(delayMs, guard.poll(applier.getPosition().offset()));
         delayMs = Math.min(delayMs, links.poll());
         proposer.updateLeadership();
@@ -162,10 +167,14 @@ public final class RaftReplica implements Replica {
         if (proposer.isLeading()) {
             return Role.LEADER;
         }
-        if (!elections.isElectable()) {
+        if (isRecovering()) {
             return Role.RECOVERING;
         }
         return quorum.isNomineeState() || quorum.isLeader() ? Role.CANDIDATE : Role.FOLLOWER;
+    }
+
+    private boolean isRecovering() {
+        return guard.isRecovering() || !applier.isStoreComplete();
     }
 
     private boolean hasCaughtUpWith(int leaderIndex) {
@@ -284,8 +293,14 @@ public final class RaftReplica implements Replica {
 
         private void handleResponse(int senderIndex, MessageHeader header, Response response) {
             ApiMessage data = response.data();
-            if (namesForgottenLeadership(header)
-                    || (data instanceof VoteResponseData && !elections.acceptsVoteResponse())) {
+            if (data instanceof VoteResponseData && !elections.acceptsVoteResponse()) {
+                data = RequestChannel.createUnavailableResponse(data);
+            } else if (namesForgottenLeadership(header)
+                    && data instanceof VoteResponseData vote
+                    && quorum.isProspective()) {
+                // In a group of two, the pre-vote must still count: this member may be the only one that can win.
+                vote.topics().forEach(topic -> topic.partitions().getFirst().setLeaderId(-1));
+            } else if (namesForgottenLeadership(header)) {
                 data = RequestChannel.createUnavailableResponse(data);
             } else if (data instanceof FetchResponseData fetchResponse && causesTruncation(fetchResponse)) {
                 guard.saveGuardState();

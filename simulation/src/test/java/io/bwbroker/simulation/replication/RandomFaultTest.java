@@ -2,7 +2,6 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.Replica.Role;
 import io.bwbroker.node.replication.ReplicaOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ class RandomFaultTest {
         private final SimulatedGroup<HistoryStateMachine> group;
         private final List<String> trace = new ArrayList<>();
         private final SimulatedDisk[] backups;
-        /** The member that lost its disk and has not yet recovered, or -1. */
+        /** The member that lost its disk and has not yet caught up, or -1. */
         private int lostDiskIndex = -1;
 
         Run(long seed) {
@@ -108,7 +107,7 @@ class RandomFaultTest {
 
         /** Stays within the documented limits: one lost disk at a time, and a rollback only with a witness. */
         private void loseDisk(int index) {
-            if (lostDiskIndex >= 0 && group.getStatus(lostDiskIndex).role() != Role.RECOVERING) {
+            if (lostDiskIndex >= 0 && group.getStatus(lostDiskIndex).ready()) {
                 lostDiskIndex = -1;
             }
             if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {

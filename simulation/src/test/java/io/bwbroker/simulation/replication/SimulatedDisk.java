@@ -56,6 +56,10 @@ public final class SimulatedDisk implements MetadataStore {
         durableEndOffset = Math.min(durableEndOffset, endOffset);
     }
 
+    void deleteMetadata() {
+        metadata.clear();
+    }
+
     @Override
     public byte[] read(String name) {
         return metadata.get(name);

@@ -139,7 +139,7 @@ public final class SimulatedProcess {
     }
 
     private void pollReplica() {
-        timerHook.getAsLong();
+        var _ = timerHook.getAsLong();
         long delayNanos = replica.poll();
         scheduleTurn(Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(timerHook.getAsLong())));
     }

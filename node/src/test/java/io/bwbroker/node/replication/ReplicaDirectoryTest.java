@@ -1,0 +1,127 @@
+package io.bwbroker.node.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bwbroker.core.StateMachine;
+import io.bwbroker.node.replication.Replica.Role;
+import io.bwbroker.node.storage.CorruptDataException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts a replica, without peers, on real files. */
+class ReplicaDirectoryTest {
+    @TempDir
+    Path dataDirectory;
+
+    private static final class UnconnectedTransport implements GroupTransport {
+        @Override
+        public void setListener(Listener listener) {}
+
+        @Override
+        public void send(int memberIndex, ByteBuffer message) {}
+
+        @Override
+        public void reconnect(int memberIndex) {}
+    }
+
+    private static final class IdleStateMachine implements StateMachine {
+        @Override
+        public void restore() {}
+
+        @Override
+        public void applyEntry(byte[] entry) {}
+
+        @Override
+        public void onLeadershipGained(int term) {}
+
+        @Override
+        public void onLeadershipLost() {}
+
+        @Override
+        public Urgency getUrgency() {
+            return Urgency.NONE;
+        }
+
+        @Override
+        public byte[] pollEntry() {
+            throw new AssertionError("pollEntry with urgency=NONE");
+        }
+    }
+
+    private Role getRoleAtStart(int memberCount) {
+        ReplicaEnvironment environment = new ReplicaEnvironment(
+                memberCount,
+                0,
+                new UnconnectedTransport(),
+                System::nanoTime,
+                System::currentTimeMillis,
+                new Random(1),
+                Runnable::run,
+                Runnable::run);
+        try (ReplicaDirectory directory = ReplicaDirectory.open(dataDirectory, memberCount, Runnable::run);
+                Replica replica = new RaftReplica(
+                        environment, directory.getStorage(), new IdleStateMachine(), ReplicaOptions.DEFAULT)) {
+            return replica.getStatus().role();
+        }
+    }
+
+    private void damageFiles(String partName) throws IOException {
+        try (Stream<Path> paths = Files.walk(dataDirectory.resolve(partName))) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                Files.writeString(file, "damaged".repeat(1000), StandardOpenOption.WRITE);
+            }
+        }
+    }
+
+    @Test
+    void initializedDirectoryStartsAsFollowerAndIsNotInitializedTwice() {
+        ReplicaDirectory.initialize(dataDirectory);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
+        assertThatThrownBy(() -> ReplicaDirectory.initialize(dataDirectory))
+                .hasMessageContaining("already initialized");
+    }
+
+    @Test
+    void emptyDirectoryStaysRecoveringAcrossRestarts() {
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.RECOVERING);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.RECOVERING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", "log", "store"})
+    void damagedDataIsMovedAside(String partName) throws IOException {
+        ReplicaDirectory.initialize(dataDirectory);
+        getRoleAtStart(3);
+        damageFiles(partName);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.RECOVERING);
+        assertThat(dataDirectory.resolve("damaged").resolve(partName)).isNotEmptyDirectory();
+    }
+
+    @Test
+    void onlyMemberStopsAndKeepsItsDamagedData() throws IOException {
+        ReplicaDirectory.initialize(dataDirectory);
+        damageFiles("metadata");
+        assertThatThrownBy(() -> getRoleAtStart(1))
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("single-node domain");
+        assertThat(dataDirectory.resolve("damaged")).doesNotExist();
+    }
+
+    @Test
+    void directoryOfAnotherGroupSizeIsRefused() {
+        ReplicaDirectory.initialize(dataDirectory);
+        getRoleAtStart(3);
+        assertThatThrownBy(() -> getRoleAtStart(5)).hasMessageContaining("memberCount=3");
+    }
+}

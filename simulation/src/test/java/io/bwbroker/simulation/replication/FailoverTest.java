@@ -1,0 +1,172 @@
+package io.bwbroker.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.node.replication.Replica.Role;
+import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are virtual time, so they do not depend on the machine. */
+class FailoverTest {
+    private static final int SEED_COUNT = 20;
+
+    /** Runs {@code scenario} for each seed on a group under load, or on an idle one for odd seeds. */
+    private static void runSeeds(int memberCount, Consumer<GroupFixture> scenario) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            GroupFixture fixture = GroupFixture.startGroup(memberCount, seed);
+            if (seed % 2 == 0) {
+                fixture.startLoad(5);
+            }
+            fixture.scheduler.runFor(1000 + 13L * seed);
+            try {
+                scenario.accept(fixture);
+            } catch (AssertionError failure) {
+                throw new AssertionError("seed=" + seed, failure);
+            }
+        }
+    }
+
+    private static long awaitNewLeader(GroupFixture fixture, int oldLeader) {
+        return fixture.waitUntil(
+                "a new leader", () -> fixture.group.findLeader() >= 0 && fixture.group.findLeader() != oldLeader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 7})
+    void killedLeaderIsReplacedAtOnce(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            int leader = fixture.group.findLeader();
+            fixture.group.crashMember(leader);
+            assertThat(awaitNewLeader(fixture, leader)).isLessThan(50);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void pausedLeaderIsReplacedAndRejoins(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            int leader = fixture.group.findLeader();
+            fixture.group.pauseMember(leader);
+            assertThat(awaitNewLeader(fixture, leader)).isLessThan(650);
+            int term = fixture.group.getStatus(fixture.group.findLeader()).term();
+            fixture.scheduler.runFor(2000);
+            fixture.group.resumeMember(leader);
+            fixture.stopLoad();
+            assertThat(fixture.awaitConvergence()).isLessThan(1000);
+            assertThat(fixture.group.getStatus(leader).term()).isEqualTo(term);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void isolatedLeaderResignsAndRejoinsAfterHealing(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            int leader = fixture.group.findLeader();
+            fixture.group.isolateMember(leader);
+            assertThat(awaitNewLeader(fixture, leader)).isLessThan(650);
+            fixture.scheduler.runFor(500);
+            assertThat(fixture.group.getStatus(leader).role()).isNotEqualTo(Role.LEADER);
+            fixture.scheduler.runFor(5000);
+            fixture.stopLoad();
+            fixture.group.healPartitions();
+            assertThat(fixture.awaitConvergence()).isLessThan(1000);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void leadershipIsTransferred(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            int leader = fixture.group.findLeader();
+            SimulatedProcess process = fixture.group.getProcess(leader);
+            process.execute(process.getReplica()::transferLeadership);
+            assertThat(awaitNewLeader(fixture, leader)).isLessThan(100);
+            assertThat(fixture.group.getStatus(leader).role()).isNotEqualTo(Role.LEADER);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void pauseOfTheWholeMachineCausesNoElection(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            fixture.getRunningMembers().forEach(fixture.group::pauseMember);
+            fixture.scheduler.runFor(5000);
+            fixture.getRunningMembers().forEach(fixture.group::resumeMember);
+            assertLeaderStays(fixture);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void closedConnectionOfOneFollowerDoesNotStopTheGroup(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            fixture.group.resetConnection(fixture.getFollower(1), fixture.group.findLeader());
+            assertLeaderStays(fixture);
+        });
+    }
+
+    @Test
+    void isolatedFollowerDoesNotDeposeTheLeader() {
+        runSeeds(3, fixture -> {
+            fixture.group.isolateMember(fixture.getFollower(1));
+            fixture.scheduler.runFor(3000);
+            fixture.group.healPartitions();
+            assertLeaderStays(fixture);
+        });
+    }
+
+    private static void assertLeaderStays(GroupFixture fixture) {
+        fixture.scheduler.runFor(2000);
+        fixture.commitEntries(5);
+        fixture.awaitConvergence();
+        assertThat(fixture.history.termsWithLeader).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    void newGroupAndRestartedGroupElectWithAnyMajority(int memberCount) {
+        GroupFixture fixture = new GroupFixture(memberCount, 1, ReplicaOptions.DEFAULT);
+        for (int firstIndex = 0; firstIndex < memberCount; firstIndex++) {
+            for (int count = 0; count <= memberCount / 2; count++) {
+                fixture.group.startMember((firstIndex + count) % memberCount);
+            }
+            assertThat(fixture.commitEntries(10)).isLessThan(2000);
+            IntStream.range(0, memberCount).forEach(fixture.group::cutPower);
+        }
+    }
+
+    @Test
+    void majorityTimeIgnoresOneWrongClockAndFollowsTwo() {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        long hourMs = TimeUnit.HOURS.toMillis(1);
+        fixture.group.setClockOffset(fixture.group.findLeader(), 5 * hourMs);
+        assertMajorityClockOffset(fixture, 0);
+        fixture.group.setClockOffset(fixture.getFollower(1), hourMs);
+        assertMajorityClockOffset(fixture, hourMs);
+    }
+
+    private static void assertMajorityClockOffset(GroupFixture fixture, long expectedOffsetMs) {
+        fixture.scheduler.runFor(1100);
+        long expectedMs = SimulatedGroup.START_TIME_MS + fixture.scheduler.getNowMs() + expectedOffsetMs;
+        fixture.getRunningMembers()
+                .forEach(index -> assertThat(fixture.group
+                                .getProcess(index)
+                                .getReplica()
+                                .getMajorityTimeMs()
+                                .orElseThrow())
+                        .isBetween(expectedMs - 5, expectedMs + 5));
+    }
+
+    @Test
+    void majorityTimeIsUnknownWithoutAMajority() {
+        GroupFixture fixture = new GroupFixture(3, 1, ReplicaOptions.DEFAULT);
+        fixture.group.startMember(0);
+        fixture.scheduler.runFor(1000);
+        assertThat(fixture.group.getProcess(0).getReplica().getMajorityTimeMs()).isEmpty();
+    }
+}

@@ -1,0 +1,93 @@
+package io.bwbroker.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.node.replication.Replica.Role;
+import org.junit.jupiter.api.Test;
+
+class StoreTransferTest {
+    private final GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.SMALL_CHECKPOINTS);
+    private final SimulatedGroup<HistoryStateMachine> group = fixture.group;
+    private final int leader = group.findLeader();
+    private final int importer = fixture.getFollower(1);
+    private final int source = fixture.getFollower(2);
+
+    /** Returns while {@code importer} is partway through a transfer that lasts many checkpoints. */
+    private void beginImportUnderLoad() {
+        group.crashMember(importer);
+        fixture.commitEntries(2000);
+        group.setDiskLatency(importer, 30);
+        fixture.startLoad(2);
+        group.startMember(importer);
+        fixture.awaitRole(importer, Role.RECOVERING);
+        fixture.scheduler.runFor(500);
+        assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
+    }
+
+    private void assertImportCompletes() {
+        fixture.waitUntil(
+                "the import completes", () -> group.getStatus(importer).ready());
+        assertThat(group.getStateMachine(importer).getRestoreCount()).isEqualTo(2);
+        fixture.stopLoad();
+        fixture.awaitConvergence();
+    }
+
+    @Test
+    void logStaysBoundedAndKeepsATailForAShortOutage() {
+        fixture.commitEntries(1000);
+        fixture.awaitConvergence();
+        SimulatedDisk disk = group.getDisk(leader);
+        assertThat(disk.getLogEndOffset() - disk.getLogStartOffset()).isBetween(100L, 210L);
+        group.crashMember(importer);
+        fixture.commitEntries(90);
+        group.startMember(importer);
+        fixture.awaitConvergence();
+        assertThat(group.getStateMachine(importer).getRestoreCount()).isEqualTo(1);
+    }
+
+    @Test
+    void oneTransferSufficesUnderLoad() {
+        beginImportUnderLoad();
+        assertImportCompletes();
+    }
+
+    @Test
+    void transferSurvivesTheDeathOfItsSource() {
+        beginImportUnderLoad();
+        group.crashMember(source);
+        assertImportCompletes();
+    }
+
+    @Test
+    void importerVotesButDoesNotLead() {
+        beginImportUnderLoad();
+        fixture.stopLoad();
+        fixture.scheduler.runFor(200);
+        group.crashMember(leader);
+        assertThat(fixture.awaitRole(source, Role.LEADER)).isLessThan(100);
+        assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
+        assertImportCompletes();
+    }
+
+    @Test
+    void importerIsStillRecoveringAfterARestart() {
+        beginImportUnderLoad();
+        group.cutPower(importer);
+        group.startMember(importer);
+        assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
+        assertImportCompletes();
+    }
+
+    @Test
+    void memberWhoseStoreIsAheadOfItsLogRecovers() {
+        fixture.commitEntries(250);
+        fixture.awaitConvergence();
+        group.crashMember(importer);
+        SimulatedDisk disk = group.getDisk(importer);
+        disk.truncateLog(disk.storePosition.offset() - 10);
+        group.startMember(importer);
+        assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
+        fixture.commitEntries(10);
+        fixture.awaitConvergence();
+    }
+}
