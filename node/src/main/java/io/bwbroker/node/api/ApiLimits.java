@@ -23,6 +23,11 @@ public record ApiLimits(
         int maxListingCount) {
     public static final int MAX_BODY_BYTES = 64 << 10;
     public static final int MAX_HEADER_BYTES = 8 << 10;
+
+    /** With a token of {@link #MAX_AUTHORIZATION_BYTES}, it leaves a forwarded call within the header limit. */
+    public static final int MAX_TARGET_BYTES = 4 << 10;
+
+    public static final int MAX_AUTHORIZATION_BYTES = 1 << 10;
     public static final int MAX_STREAM_COUNT = 16_384;
 
     public static final ApiLimits DEFAULT =

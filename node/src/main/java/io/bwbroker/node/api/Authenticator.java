@@ -23,7 +23,8 @@ final class Authenticator {
     private @Nullable DomainConfig indexedConfig;
 
     static boolean isBearer(AsciiString authorization) {
-        return authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length());
+        return authorization.length() <= ApiLimits.MAX_AUTHORIZATION_BYTES
+                && authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length());
     }
 
     /** {@code authorization} must satisfy {@link #isBearer}. A new {@code config} drops all cached results. */

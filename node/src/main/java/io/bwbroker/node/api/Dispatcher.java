@@ -66,7 +66,10 @@ final class Dispatcher implements ConnectionSet.Handler {
         String path = queryIndex < 0 ? uri : uri.substring(0, queryIndex);
         RouteTable.Match match = routes.findMatch(exchange.getMethod(), path);
         AsciiString authorization = exchange.getAuthorization();
-        if (match == null) {
+        if (uri.length() > ApiLimits.MAX_TARGET_BYTES) {
+            exchange.respond(
+                    Response.createProblem(414, "the path and query exceed " + ApiLimits.MAX_TARGET_BYTES + " bytes"));
+        } else if (match == null) {
             exchange.respond(describeMissingRoute(exchange.getMethod(), path));
         } else if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match).runHandler(Credential.getDefaultInstance());

@@ -148,6 +148,11 @@ public final class ConnectionSet {
         }
 
         @Override
+        protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+            connection.exceptionCaught(context, cause);
+        }
+
+        @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             connection.exceptionCaught(context, cause);
         }

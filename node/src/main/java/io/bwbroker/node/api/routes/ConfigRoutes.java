@@ -3,6 +3,7 @@ package io.bwbroker.node.api.routes;
 import static io.bwbroker.node.api.Route.Access.OPERATOR;
 
 import com.google.protobuf.Message;
+import io.bwbroker.core.DomainView;
 import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.Tokens;
@@ -83,7 +84,7 @@ public final class ConfigRoutes {
 
     private void sendPart(Call call, Function<DomainConfig, Message> getPart) {
         call.read(
-                view -> view.getConfig(),
+                DomainView::getConfig,
                 config -> runOnWorker(call, () -> describeMessage(getPart.apply(config)), call::respond));
     }
 
