@@ -2,6 +2,7 @@ package io.bwbroker.cli;
 
 import io.bwbroker.cli.audit.AuditCommand;
 import io.bwbroker.cli.bench.BenchCommand;
+import io.bwbroker.cli.chaos.ChaosCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
 import io.bwbroker.cli.node.NodeCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.Command;
             CommandLine.HelpCommand.class,
             BenchCommand.class,
             AuditCommand.class,
+            ChaosCommand.class,
         })
 public final class Main {
     private Main() {}

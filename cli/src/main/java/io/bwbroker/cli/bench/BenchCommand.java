@@ -158,12 +158,15 @@ public final class BenchCommand implements Callable<Integer> {
         return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
     }
 
-    private Report runBenchmark(@Nullable Path history) throws InterruptedException {
+    private Report runBenchmark(@Nullable Path history) throws IOException, InterruptedException {
         Connection connection = new Connection(directory, customer);
         PrintWriter progress = spec.commandLine().getErr();
         LoadReport preload = null;
         List<BurstReport> bursts = new ArrayList<>();
         try (var benchmark = new Benchmark(connection, retryOptions.createPolicy(), history, progress::println)) {
+            if (durationS > 0 && preloadCount < WarmUp.CLOSED_LOOP_CALL_COUNT) {
+                benchmark.warmUpGenerator();
+            }
             if (preloadCount > 0) {
                 var feeds = new FeedGenerator.Options(seed, uniform, bandwidthScale, null, weekendCount);
                 preload = benchmark.runPreload(feeds, preloadCount, preloadConcurrency);

@@ -2,6 +2,7 @@ package io.bwbroker.cli.bench;
 
 import io.bwbroker.cli.Connection;
 import io.bwbroker.cli.cluster.ClusterManifest;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -27,6 +28,11 @@ public final class Benchmark implements AutoCloseable {
         return client;
     }
 
+    /** Compiles the generator's own code, which a large preload also does. It sends nothing to the cluster. */
+    public void warmUpGenerator() throws IOException, InterruptedException {
+        WarmUp.warmUpGenerator(new FeedGenerator(manifest, FeedGenerator.Options.createDefault(0)));
+    }
+
     /** Books {@code feedCount} feeds in a closed loop with {@code concurrency} open requests. */
     public LoadReport runPreload(FeedGenerator.Options feeds, long feedCount, int concurrency)
             throws InterruptedException {
@@ -37,6 +43,7 @@ public final class Benchmark implements AutoCloseable {
 
     public BurstReport runBurst(FeedGenerator.Options feeds, double ratePerS, Duration duration)
             throws InterruptedException {
+
         LoadRun run = createRun(feeds, "burst");
         client.awaitConnections();
         // Collecting now keeps the garbage of earlier phases out of the measured pauses.

@@ -37,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * {@code Broker-Leader} and repeats calls as its {@link RetryPolicy} says. Thread-safe.
  */
 public final class LoadClient implements AutoCloseable {
+    static final ApplicationProtocolConfig HTTP2_ONLY = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            ApplicationProtocolNames.HTTP_2);
+
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
     private static final int TIMER_PERIOD_MS = 20;
     private static final int CONNECT_TIMEOUT_MS = 2_000;
@@ -90,24 +96,22 @@ public final class LoadClient implements AutoCloseable {
 
     /** {@code history}, if not null, receives every response about a reservation, on an event loop. */
     public LoadClient(Connection connection, RetryPolicy policy, @Nullable Consumer<Answer> history) {
+        this(collectTokens(connection), policy, history);
+    }
+
+    /** Calls only the nodes in the keys of {@code tokens}. */
+    public LoadClient(Map<DomainEndpoint, String> tokens, RetryPolicy policy, @Nullable Consumer<Answer> history) {
         observer = new Observer(history);
-        String customer = connection.getCustomer();
         Bootstrap template = new Bootstrap()
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
         Map<EventLoop, List<DomainSession>> sessionsByLoop = new HashMap<>();
-        for (ClusterManifest.Domain domain : connection.getManifest().domains()) {
-            String token = domain.customerTokens().get(customer);
-            if (token == null) {
-                throw new CommandException("domain " + domain.id() + " has no token for customer " + customer);
-            }
+        tokens.forEach((domain, token) -> {
             EventLoop loop = eventLoops.next();
-            DomainEndpoint endpoint = connection.createEndpoint(domain);
-            var session =
-                    new DomainSession(endpoint, token, createSslContext(endpoint), template, loop, policy, observer);
+            var session = new DomainSession(domain, token, createSslContext(domain), template, loop, policy, observer);
             sessions.put(domain.id(), session);
             sessionsByLoop.computeIfAbsent(loop, _ -> new ArrayList<>()).add(session);
-        }
+        });
         sessionsByLoop.forEach((loop, loopSessions) -> loop.scheduleWithFixedDelay(
                 () -> loopSessions.forEach(session -> session.runTimers(System.nanoTime())),
                 0,
@@ -115,15 +119,24 @@ public final class LoadClient implements AutoCloseable {
                 MILLISECONDS));
     }
 
+    private static Map<DomainEndpoint, String> collectTokens(Connection connection) {
+        String customer = connection.getCustomer();
+        Map<DomainEndpoint, String> tokens = new LinkedHashMap<>();
+        for (ClusterManifest.Domain domain : connection.getManifest().domains()) {
+            String token = domain.customerTokens().get(customer);
+            if (token == null) {
+                throw new CommandException("domain " + domain.id() + " has no token for customer " + customer);
+            }
+            tokens.put(connection.createEndpoint(domain), token);
+        }
+        return tokens;
+    }
+
     private static SslContext createSslContext(DomainEndpoint domain) {
         try {
             return SslContextBuilder.forClient()
                     .trustManager(domain.caFile().toFile())
-                    .applicationProtocolConfig(new ApplicationProtocolConfig(
-                            ApplicationProtocolConfig.Protocol.ALPN,
-                            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                            ApplicationProtocolNames.HTTP_2))
+                    .applicationProtocolConfig(HTTP2_ONLY)
                     .build();
         } catch (SSLException | IllegalArgumentException failure) {
             throw new CommandException(
@@ -163,14 +176,16 @@ public final class LoadClient implements AutoCloseable {
         session.eventLoop.execute(() -> session.startCall(openCall));
     }
 
+    public CompletableFuture<Answer> sendCall(Call call) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        sendCall(call, answer::complete);
+        return answer;
+    }
+
     /** Starts all {@code calls} at once and returns their final answers in the same order. */
     public List<Answer> sendCalls(List<Call> calls) {
-        List<CompletableFuture<Answer>> answers = new ArrayList<>();
-        for (Call call : calls) {
-            CompletableFuture<Answer> answer = new CompletableFuture<>();
-            sendCall(call, answer::complete);
-            answers.add(answer);
-        }
+        List<CompletableFuture<Answer>> answers =
+                calls.stream().map(this::sendCall).toList();
         return answers.stream().map(CompletableFuture::join).toList();
     }
 

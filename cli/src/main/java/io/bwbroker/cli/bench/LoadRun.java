@@ -23,6 +23,7 @@ public final class LoadRun {
     private final Consumer<Answer> answerListener;
     private final Consumer<String> progressListener;
     private volatile boolean stopRequested;
+    private volatile boolean cancelled;
 
     /**
      * @param answerListener receives each final answer, on an event loop
@@ -42,6 +43,12 @@ public final class LoadRun {
     /** Ends the sending of an open-loop run early. The run still waits for its open calls. Thread-safe. */
     public void requestStop() {
         stopRequested = true;
+    }
+
+    /** Ends an open-loop run without waiting for its open calls. Thread-safe. */
+    public void cancel() {
+        cancelled = true;
+        requestStop();
     }
 
     /** Sends calls at Poisson arrival times, however slow the answers are, and waits for all final answers. */
@@ -84,7 +91,7 @@ public final class LoadRun {
             LoadStatistics statistics = new LoadStatistics(startNanos);
             timer.scheduleAtFixedRate(() -> progressListener.accept(statistics.describeProgress()), 1, 1, SECONDS);
             sender.sendCalls(statistics, startNanos);
-            while (statistics.countOpenCalls() > 0) {
+            while (!cancelled && statistics.countOpenCalls() > 0) {
                 Thread.sleep(DRAIN_POLL_PERIOD_MS);
             }
             return statistics.createReport(client.getRetryCounts().subtract(retriesBefore));

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
@@ -78,13 +77,7 @@ final class NodeConnection extends Http2FrameAdapter {
                                 .encoderEnforceMaxConcurrentStreams(true)
                                 .gracefulShutdownTimeoutMillis(0)
                                 .build())
-                        .addLast(new ChannelInboundHandlerAdapter() {
-                            @Override
-                            public void exceptionCaught(ChannelHandlerContext failedContext, Throwable cause) {
-                                lastError = cause.toString();
-                                failedContext.close();
-                            }
-                        });
+                        .addLast(new CloseOnError(cause -> lastError = cause.toString()));
             }
         });
     }

@@ -9,15 +9,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Runs blocking work for each domain or node on virtual threads. */
-final class Parallel {
-    interface Task<T, R> {
+public final class Parallel {
+    public interface Task<T, R> {
         R apply(T input) throws IOException, InterruptedException;
     }
 
     private Parallel() {}
 
     /** Waits for every task, even after a failure, and then returns the results in order or throws the first failure. */
-    static <T, R> List<R> mapAll(List<T> inputs, Task<T, R> task) {
+    public static <T, R> List<R> mapAll(List<T> inputs, Task<T, R> task) {
         List<Future<R>> futures;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             futures = inputs.stream()

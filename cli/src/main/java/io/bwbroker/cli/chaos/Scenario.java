@@ -1,0 +1,98 @@
+package io.bwbroker.cli.chaos;
+
+import io.bwbroker.cli.topology.Federation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code topology}, if not null, replaces the cluster that the user chose. */
+record Scenario(String name, String description, @Nullable Federation topology, Script script) {
+    private static final Duration CLOCK_OFFSET = Duration.ofHours(6);
+
+    static final List<Scenario> ALL = List.of(
+            new Scenario(
+                    "leaked-holds",
+                    "Crashes and pauses stall 5% of setups on links that are 96% full",
+                    run -> new LeakedHolds(run).runScenario()),
+            new Scenario(
+                    "last-capacity",
+                    "400 requests race around a ring for 20 Gbps, in 25 rounds",
+                    LastCapacity.createRing(),
+                    run -> new LastCapacity(run).runScenario(0)),
+            new Scenario(
+                    "last-capacity-delayed",
+                    "The same race with 10 ms of delay for each hop",
+                    LastCapacity.createRing(),
+                    run -> new LastCapacity(run).runScenario(10)),
+            new Scenario(
+                    "charge-drift",
+                    "Client timeouts, duplicates, abandoned requests, lossy peers and failovers",
+                    ProcessFaults::provokeChargeDrift),
+            new Scenario(
+                    "leader-kill", "SIGKILL for the leaders of the three busiest domains", ProcessFaults::killLeaders),
+            new Scenario("leader-pause", "SIGSTOP for the same leaders", ProcessFaults::pauseLeaders),
+            new Scenario(
+                    "leader-isolation", "The same leaders reach no other node (root)", NetworkFaults::isolateLeaders),
+            new Scenario(
+                    "deposed-leader",
+                    "A paused leader wakes to reads of what its successor decided",
+                    ProcessFaults::wakeDeposedLeader),
+            new Scenario("neighbour-cut", "The busiest border drops all packets (root)", NetworkFaults::cutNeighbours),
+            new Scenario(
+                    "neighbour-cut-one-way",
+                    "That border drops each direction in turn (root)",
+                    NetworkFaults::cutEachDirection),
+            new Scenario(
+                    "neighbour-flapping",
+                    "That border fails and returns eight times (root)",
+                    NetworkFaults::flapNeighbours),
+            new Scenario(
+                    "transit-down",
+                    "The busiest transit domain is down for a minute",
+                    ProcessFaults::stopTransitDomain),
+            new Scenario("kill-all", "SIGKILL for every node at once", ProcessFaults::killAllNodes),
+            new Scenario(
+                    "rolling-restart",
+                    "SIGTERM and restart for each node of the busiest domains in turn",
+                    ProcessFaults::restartNodesInTurn),
+            new Scenario(
+                    "torn-log-tail",
+                    "A leader's last log write is incomplete",
+                    run -> new ReplicaFaults(run).tearLogTail()),
+            new Scenario(
+                    "corrupt-record",
+                    "One byte of a leader's log is inverted",
+                    run -> new ReplicaFaults(run).corruptRecord()),
+            new Scenario("full-disk", "A leader's disk fills up (root)", run -> new ReplicaFaults(run).fillDisk()),
+            new Scenario(
+                    "clock-ahead",
+                    "A leader's clock is 6 hours ahead",
+                    run -> new ReplicaFaults(run).shiftClock(CLOCK_OFFSET)),
+            new Scenario(
+                    "clock-behind",
+                    "A leader's clock is 6 hours behind",
+                    run -> new ReplicaFaults(run).shiftClock(CLOCK_OFFSET.negated())),
+            new Scenario("wiped-disk", "A leader returns with an empty disk", run -> new ReplicaFaults(run).wipeDisk()),
+            new Scenario(
+                    "rolled-back-disk",
+                    "A node returns with an old copy of its disk",
+                    run -> new ReplicaFaults(run).rollBackDisk()),
+            new Scenario(
+                    "wiped-disk-worst-case",
+                    "Of the two nodes that hold a confirmation, one is wiped and the other killed",
+                    run -> new ReplicaFaults(run).loseOneOfTwoCopies(false)),
+            new Scenario(
+                    "rolled-back-disk-worst-case",
+                    "Of the two nodes that hold a confirmation, one is rolled back and the other killed",
+                    run -> new ReplicaFaults(run).loseOneOfTwoCopies(true)));
+
+    /** Runs load and faults on a serving cluster, and returns once both have ended. */
+    interface Script {
+        void execute(ScenarioRun run) throws IOException, InterruptedException;
+    }
+
+    Scenario(String name, String description, Script script) {
+        this(name, description, null, script);
+    }
+}

@@ -1,0 +1,221 @@
+package io.bwbroker.cli.chaos;
+
+import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.audit.Audit;
+import io.bwbroker.cli.audit.AuditReport;
+import io.bwbroker.cli.bench.FeedGenerator;
+import io.bwbroker.cli.bench.HistoryWriter;
+import io.bwbroker.cli.bench.LoadClient;
+import io.bwbroker.cli.bench.LoadReport;
+import io.bwbroker.cli.bench.LoadRun;
+import io.bwbroker.cli.bench.RetryPolicy;
+import io.bwbroker.cli.cluster.LocalCluster;
+import io.bwbroker.cli.cluster.Parallel;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OperatorClient.Hold;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a scenario: its cluster, load, client history, figures and unmet requirements. */
+final class ScenarioRun implements AutoCloseable {
+    /** The deadline outlasts the longest outage of any scenario. */
+    static final RetryPolicy RETRY_POLICY = new RetryPolicy(false, true, 5_000, 300, 0, 0, 0, 0, 180_000);
+
+    private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
+    private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(2);
+    private static final int MIN_PROFILE_SIZE = 100;
+
+    final LocalCluster cluster;
+    final Connection connection;
+    final FaultInjector faults;
+    final HistoryWriter history;
+    final double ratePerS;
+    final long seed;
+
+    private final Path historyFile;
+    private final Map<String, OperatorClient> operators;
+    private final List<LoadClient> clients = new ArrayList<>();
+    private final Map<String, Object> figures = new LinkedHashMap<>();
+    private final List<String> problems = new ArrayList<>();
+    private @Nullable BackgroundLoad load;
+
+    private record BackgroundLoad(MixedWorkload workload, LoadRun run, CompletableFuture<LoadReport> report) {}
+
+    ScenarioRun(LocalCluster cluster, Path historyFile, double ratePerS, long seed) {
+        this.cluster = cluster;
+        this.historyFile = historyFile;
+        this.ratePerS = ratePerS;
+        this.seed = seed;
+        connection = new Connection(cluster.getDirectory().path(), null);
+        faults = new FaultInjector(cluster);
+        history = new HistoryWriter(historyFile, connection.getCustomer());
+        operators = connection.openOperators();
+    }
+
+    OperatorClient getOperator(String domain) {
+        return Objects.requireNonNull(operators.get(domain), domain);
+    }
+
+    List<String> listDomains() {
+        return List.copyOf(operators.keySet());
+    }
+
+    /** Returns a connected client whose responses go to the history. It is closed with this run. */
+    LoadClient openClient(RetryPolicy policy) throws InterruptedException {
+        return adoptClient(new LoadClient(connection, policy, history));
+    }
+
+    LoadClient adoptClient(LoadClient client) throws InterruptedException {
+        clients.add(client);
+        client.awaitConnections();
+        client.readTermSum();
+        return client;
+    }
+
+    MixedWorkload startLoad() throws InterruptedException {
+        return startLoad(RETRY_POLICY, 1);
+    }
+
+    /** Starts the mixed workload, and returns once it is warm and has shown which domains are busy. */
+    MixedWorkload startLoad(RetryPolicy policy, double bandwidthScale) throws InterruptedException {
+        var options = new FeedGenerator.Options(seed, false, bandwidthScale, null, 0);
+        MixedWorkload workload = new MixedWorkload(new FeedGenerator(cluster.getManifest(), options), seed);
+        LoadRun run = new LoadRun(openClient(policy), workload, workload::recordAnswer, _ -> {});
+        CompletableFuture<LoadReport> report = new CompletableFuture<>();
+        Thread.ofPlatform().name("chaos-load").daemon().start(() -> {
+            try {
+                report.complete(run.runOpenLoop(ratePerS, Duration.ofDays(1), seed));
+            } catch (InterruptedException | RuntimeException failure) {
+                report.completeExceptionally(failure);
+            }
+        });
+        load = new BackgroundLoad(workload, run, report);
+        Thread.sleep(WARM_UP_TIME);
+        Polling.waitUntil(
+                MIN_PROFILE_SIZE + " feeds are confirmed",
+                () -> workload.getProfile().countReservations() >= MIN_PROFILE_SIZE);
+        return workload;
+    }
+
+    /** Requires that feeds are still confirmed, then stops the load and requires a final answer to every call. */
+    LoadReport finishLoad() throws InterruptedException {
+        BackgroundLoad running = Objects.requireNonNull(load);
+        TrafficProfile profile = running.workload().getProfile();
+        Thread.sleep(COOL_DOWN_TIME);
+        int confirmedCount = profile.countReservations();
+        Polling.waitUntil("feeds are confirmed again", () -> profile.countReservations() > confirmedCount);
+        running.run().requestStop();
+        LoadReport report = running.report().join();
+        addFigure("calls", report.sentCount());
+        addFigure("confirmed", report.confirmedCount());
+        addFigure("refusals", report.refusals());
+        addFigure("p99_ms", Math.round(report.latency().p99Ms()));
+        addFigure("slowest_ms", Math.round(report.latency().maxMs()));
+        addFigure("http_503", report.retries().unavailable());
+        addFigure("http_429", report.retries().overloaded());
+        addFigure("resent", report.retries().resent());
+        require(report.errors().isEmpty(), "calls failed: " + report.errors());
+        return report;
+    }
+
+    /** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
+    void finishLoadWithoutRefusals() throws InterruptedException {
+        Map<String, Long> refusals = finishLoad().refusals();
+        require(
+                refusals.keySet().stream().noneMatch(MixedWorkload.FAULT_REASONS::contains),
+                "the fault caused refusals: " + refusals);
+    }
+
+    /** Ends the faults, requires that the holds they stalled are gone within 10 s, and waits for every node. */
+    void healFaults() throws IOException, InterruptedException {
+        faults.requireNoCrash();
+        long reachableNanos = faults.restoreNodes();
+        Set<String> reservationIds =
+                listHolds(listDomains()).stream().map(Hold::reservationId).collect(Collectors.toSet());
+        Polling.waitUntil(
+                "the holds that existed when the fault ended are gone",
+                () -> listHolds(listDomains()).stream()
+                        .noneMatch(hold -> reservationIds.contains(hold.reservationId())));
+        long releaseMs = Polling.measureElapsedMs(reachableNanos);
+        addMaximum("holds_gone_ms", releaseMs);
+        require(
+                releaseMs <= HOLD_TIMEOUT.toMillis(),
+                "holds remained " + releaseMs + " ms after every node was reachable");
+        faults.awaitReady(cluster.listNodes());
+    }
+
+    List<Hold> listHolds(Collection<String> domains) {
+        return Parallel.mapAll(
+                        List.copyOf(domains), domain -> getOperator(domain).listHolds())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    void addFigure(String name, Object value) {
+        figures.put(name, value instanceof Double number ? (Object) (Math.round(number * 100) / 100.0) : value);
+    }
+
+    void addMaximum(String name, long value) {
+        figures.merge(name, value, (previous, _) -> Math.max((Long) previous, value));
+    }
+
+    /** Fails the scenario with {@code problem} unless {@code condition} holds, but lets it continue. */
+    void require(boolean condition, String problem) {
+        if (!condition) {
+            problems.add(problem);
+        }
+    }
+
+    Map<String, Object> getFigures() {
+        return figures;
+    }
+
+    List<String> getProblems() {
+        return problems;
+    }
+
+    /** Ends the history and audits it. Requests that their client abandoned must be decided by then, too. */
+    AuditReport auditHistory() throws InterruptedException {
+        closeClients();
+        faults.requireNoCrash();
+        long startNanos = System.nanoTime();
+        AuditReport report;
+        do {
+            report = Audit.auditCluster(connection, List.of(historyFile));
+        } while (report.isClean()
+                && report.pendingCount() > 0
+                && Polling.measureElapsedMs(startNanos) < HOLD_TIMEOUT.toMillis());
+        addFigure("audited_answers", report.historyAnswerCount());
+        require(report.isClean(), "the audit found violations: " + report.violationCounts());
+        require(report.pendingCount() == 0, report.pendingCount() + " reservations are still pending");
+        return report;
+    }
+
+    private void closeClients() {
+        if (load != null) {
+            load.run().cancel();
+        }
+        clients.forEach(LoadClient::close);
+        clients.clear();
+        history.close();
+    }
+
+    @Override
+    public void close() {
+        closeClients();
+        operators.values().forEach(OperatorClient::close);
+    }
+}
