@@ -1,7 +1,8 @@
 package io.bwbroker.cli.audit;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
+
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.audit.Violation.Promise;
 import io.bwbroker.cli.bench.HistoryWriter;
@@ -52,13 +53,13 @@ final class HistoryCheck {
     /** Returns the number of responses in {@code file}. */
     long checkFile(Path file) {
         long lineNumber = 1;
-        try (MappingIterator<Entry> entries = Json.MAPPER.readerFor(Entry.class).readValues(file.toFile())) {
-            JsonNode header = entries.hasNextValue() ? Json.MAPPER.readTree(entries.getParser()) : null;
+        try (JsonParser parser = Json.MAPPER.createParser(file.toFile())) {
+            JsonNode header = Json.MAPPER.readTree(parser);
             if (header == null || header.path("format_version").asInt() != HistoryWriter.FORMAT_VERSION) {
                 throw new IOException("expected {\"format_version\":" + HistoryWriter.FORMAT_VERSION + "}");
             }
-            for (lineNumber++; entries.hasNextValue(); lineNumber++) {
-                checkEntry(entries.nextValue());
+            for (lineNumber++; parser.nextToken() != null; lineNumber++) {
+                checkEntry(Json.MAPPER.readValue(parser, Entry.class));
             }
         } catch (IOException failure) {
             throw new CommandException(
@@ -68,8 +69,8 @@ final class HistoryCheck {
         return lineNumber - 2;
     }
 
-    private void checkEntry(Entry entry) throws IOException {
-        if (entry.reservationId() == null || entry.method() == null) {
+    private void checkEntry(@Nullable Entry entry) throws IOException {
+        if (entry == null || entry.reservationId() == null || entry.method() == null) {
             throw new IOException("reservation_id and method are required");
         }
         boolean isPut = entry.method().equals("PUT");
