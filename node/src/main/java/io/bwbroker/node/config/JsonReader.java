@@ -120,7 +120,7 @@ record JsonReader(String path, @Nullable Object value) {
     long getLong(long minimum, long maximum) {
         BigInteger number = getValue(BigInteger.class, "an integer");
         if (number.bitLength() >= Long.SIZE || number.longValue() < minimum || number.longValue() > maximum) {
-            throw createError("must be between " + minimum + " and " + maximum + ", but is " + number);
+            throw createError("must be from " + minimum + " to " + maximum + ", but is " + number);
         }
         return number.longValue();
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.node.peer;
 
 import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.core.routing.Topology;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.replication.GroupTransport;
 import io.bwbroker.node.replication.Replica;
@@ -8,15 +9,12 @@ import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
-import io.bwbroker.proto.Link;
 import io.bwbroker.proto.NodeAddress;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +73,7 @@ public final class PeerNetwork implements AutoCloseable {
             nodesByDomainId.put(descriptor.getId(), descriptor.getNodesList());
         }
         group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
-        nodesByDomainId.keySet().retainAll(findNeighbourIds(directory));
+        nodesByDomainId.keySet().retainAll(new Topology(directory).getNeighbours(domainId));
         neighbours.setNeighbours(nodesByDomainId);
     }
 
@@ -94,20 +92,5 @@ public final class PeerNetwork implements AutoCloseable {
 
     private @Nullable PeerEndpoint findEndpoint(PeerName name) {
         return name.domain().equals(domainId) ? group.findEndpoint(name) : neighbours.findEndpoint(name);
-    }
-
-    /** A link counts only in the descriptor of one of its two ends. */
-    private Set<String> findNeighbourIds(Directory directory) {
-        Set<String> neighbourIds = new HashSet<>();
-        for (DomainDescriptor owner : directory.getDomainsList()) {
-            for (Link link : owner.getLinksList()) {
-                List<String> ends = List.of(link.getA(), link.getB());
-                if (ends.contains(domainId) && ends.contains(owner.getId())) {
-                    neighbourIds.addAll(ends);
-                }
-            }
-        }
-        neighbourIds.remove(domainId);
-        return neighbourIds;
     }
 }

@@ -1,0 +1,130 @@
+package io.bwbroker.node.peer;
+
+import static io.bwbroker.node.peer.TestPeer.waitUntil;
+import static io.bwbroker.node.security.TestDomain.createDirectory;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.node.replication.GroupTransport;
+import io.bwbroker.node.security.CertificateAuthority;
+import io.bwbroker.node.security.TestDomain;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class GroupConnectionsTest extends PeerTestBase {
+    @Test
+    void deliversMessagesInOrderUpToSizeLimit() throws Exception {
+        TestPeer first = startPeer(domainA, 0, createDirectory());
+        TestPeer second = startPeer(domainA, 1, createDirectory());
+        first.waitForLastEvent("+1");
+
+        for (int size : new int[] {0, 1, 70_000, GroupTransport.MAX_MESSAGE_BYTES}) {
+            byte[] content = new byte[size];
+            new Random(size).nextBytes(content);
+            first.runOnLoop(() -> {
+                first.network.getGroupTransport().send(1, ByteBuffer.wrap(content));
+                first.network.getGroupTransport().send(1, ByteBuffer.allocate(3));
+            });
+            assertThat(second.messages.take()).isEqualTo(ByteBuffer.wrap(content));
+            assertThat(second.messages.take()).isEqualTo(ByteBuffer.allocate(3));
+        }
+    }
+
+    @Test
+    void simultaneousDialsYieldConnectionsThatNeverOverlap() throws IOException {
+        TestPeer first = startPeer(domainA, 0);
+        TestPeer second = startPeer(domainA, 1);
+        for (int round = 0; round < 20; round++) {
+            waitForMessage(first, second);
+            int eventCount = first.events.size();
+            first.runOnLoop(() -> {
+                first.network.getGroupTransport().reconnect(1);
+                assertThat(first.events).as("events during reconnect()").hasSize(eventCount);
+            });
+        }
+        waitForMessage(second, first);
+
+        assertThat(String.join("", first.events)).matches("(\\+1-1){20,}\\+1");
+        assertThat(String.join("", second.events)).matches("(\\+0-0){20,}\\+0");
+    }
+
+    @Test
+    void reportsStoppedMemberAndReconnectsAfterRestart() throws IOException {
+        TestPeer first = startPeer(domainA, 0);
+        TestPeer second = startPeer(domainA, 1);
+        waitForMessage(first, second);
+
+        second.close();
+        first.waitForLastEvent("-1");
+
+        waitForMessage(first, startPeer(domainA, 1));
+    }
+
+    @Test
+    void movedMemberReplacesStaleConnectionInBothRoles() throws IOException {
+        TestPeer middle = startPeer(domainA, 1);
+        for (int index : new int[] {0, 2}) {
+            TestPeer stale = startPeer(domainA, index);
+            waitForMessage(middle, stale);
+            stale.pause();
+
+            waitForMessage(middle, startPeer(domainA.withPeerPort(index, TestDomain.findFreePort()), index));
+        }
+    }
+
+    @Test
+    void dialsAddressFromDirectory() throws IOException {
+        TestDomain moved =
+                domainA.withPeerPort(0, TestDomain.findFreePort()).withPeerPort(1, TestDomain.findFreePort());
+        TestPeer first =
+                startPeer(domainA.withPeerPort(0, moved.members().get(0).peerPort()), 0);
+        TestPeer second =
+                startPeer(domainA.withPeerPort(1, moved.members().get(1).peerPort()), 1);
+
+        first.setDirectory(createDirectory(moved.createDescriptor()));
+
+        waitForMessage(first, second);
+    }
+
+    @Test
+    void closesConnectionInsteadOfBufferingForPausedMember() throws IOException {
+        TestPeer first = startPeer(domainA, 0);
+        TestPeer second = startPeer(domainA, 1);
+        waitForMessage(first, second);
+        second.pause();
+
+        for (int count = 0; count < 64; count++) {
+            first.runOnLoop(() -> first.network.getGroupTransport().send(1, ByteBuffer.allocate(1 << 20)));
+        }
+
+        first.waitForLastEvent("-1");
+    }
+
+    @Test
+    void rotatesCaAndCertificatesWithoutRestart() throws IOException {
+        TestPeer first = startPeer(domainA, 0);
+        TestPeer second = startPeer(domainA, 1);
+        waitForMessage(first, second);
+        TestDomain rotated = domainA.withAuthority(CertificateAuthority.create("a"));
+
+        for (TestPeer peer : new TestPeer[] {first, second}) {
+            Files.writeString(peer.config.caFile(), rotated.authority().getCertificatePem());
+            rotated.issueCertificate(peer.config.getLocalIndex())
+                    .write(peer.config.certificateFile(), peer.config.keyFile());
+            peer.setDirectory(createDirectory(rotated.createDescriptor()));
+        }
+
+        waitForMessage(first, second);
+        assertThat(first.events).contains("-1");
+    }
+
+    private static void waitForMessage(TestPeer sender, TestPeer receiver) {
+        ByteBuffer message = ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime());
+        waitUntil(() -> {
+            sender.runOnLoop(() -> sender.network.getGroupTransport().send(receiver.config.getLocalIndex(), message));
+            assertThat(receiver.messages).contains(message);
+        });
+    }
+}
