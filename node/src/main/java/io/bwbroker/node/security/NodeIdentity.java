@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's key and certificate, and the CAs that it trusts. It is thread-safe.
  *
- * <p>Each getter first reloads the three PEM files if one has changed, so callers request a context for every new
+ * <p>Each public getter first reloads the three PEM files if one has changed, so callers request a context for every new
  * connection. While the files are invalid or inconsistent, the previous ones stay in use.
  */
 public final class NodeIdentity {
@@ -43,7 +43,7 @@ public final class NodeIdentity {
         return new NodeIdentity(config);
     }
 
-    /** Returns a signature for {@link Signatures#verify}, made with the key of the last returned certificate. */
+    /** Returns a signature for {@link Signatures#verify}, made with the loaded key: it does not reload the files. */
     public byte[] sign(byte[] data) {
         try {
             return Signatures.sign(getLoadedContexts().getCertifiedKey().key(), data);

@@ -157,8 +157,9 @@ class InvalidPeerTest extends PeerTestBase {
 
     private RawPeer openSession() throws IOException {
         RawPeer peer = RawPeer.connect(target, domainB.issueCertificate(0)).exchangeHello();
+        target.events.clear();
         peer.write(encodeStatus(1, 1));
-        target.waitForLastEvent("+b");
+        TestPeer.waitUntil(() -> assertThat(target.events).contains("+b"));
         return peer;
     }
 
