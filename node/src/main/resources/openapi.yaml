@@ -253,6 +253,38 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/reconciliations:
+    post:
+      operationId: reconcile
+      tags: [operator]
+      summary: Compare the ledgers with a neighbour, and leave both domains a signed statement
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReconciliationRequest"}}}
+      responses:
+        "201":
+          description: Both domains have stored the statement, which may list differences.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
+        "202":
+          description: Still running after 5 s. Repeat the call with this ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PendingReconciliation"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listReconciliations
+      tags: [operator]
+      summary: List the signed statements, by neighbour and then by time
+      parameters:
+        - {name: neighbour, in: query, schema: {type: string}, description: Only those with this domain.}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/changes:
     get:
       operationId: listChanges
@@ -837,6 +869,73 @@ components:
         billing_time:
           $ref: "#/components/schemas/Time"
           description: "Assigns the billing period. Equal in every domain."
+    ReconciliationRequest:
+      type: object
+      additionalProperties: false
+      required: [neighbour]
+      properties:
+        neighbour: {type: string}
+        from: {$ref: "#/components/schemas/RequestTime", description: "The first billing time. Default: no bound."}
+        to: {$ref: "#/components/schemas/RequestTime", description: "Exclusive. Default: no bound."}
+        id: {type: string, description: "A repetition with the same ID joins the latest run. Default: a new ID."}
+    PendingReconciliation:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {type: string}
+    Reconciliation:
+      type: object
+      additionalProperties: false
+      required:
+        [id, initiator, responder, created_at, currency, agreed, accounts, difference_count, differences,
+         in_flight_count, in_flight, unexamined_bucket_count, signed_content, signatures]
+      properties:
+        id: {type: string}
+        initiator: {type: string}
+        responder: {type: string}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
+        created_at: {$ref: "#/components/schemas/Time"}
+        currency: {type: string}
+        agreed: {type: boolean, description: "No difference, no unexamined bucket, and equal totals."}
+        accounts:
+          type: array
+          items: {$ref: "#/components/schemas/BorderFigures"}
+          description: "The charges and credits in each direction, without those in flight."
+        difference_count: {type: integer, format: int64}
+        differences: {type: array, items: {$ref: "#/components/schemas/BorderFigures"}, description: "Up to 200 KiB."}
+        in_flight_count: {type: integer, format: int64}
+        in_flight: {type: array, items: {$ref: "#/components/schemas/BorderFigures"}, description: "Up to 16 KiB."}
+        unexamined_bucket_count: {type: integer, description: "Above 0 if too much differs to compare in one run."}
+        signed_content: {type: string, description: "Base64 of the serialized Statement of reconcile.proto."}
+        signatures: {type: array, items: {$ref: "#/components/schemas/StatementSignature"}}
+    BorderFigures:
+      type: object
+      additionalProperties: false
+      required: [kind, upstream, downstream]
+      properties:
+        reservation_id: {type: string, description: "Absent in an account's totals, as is type."}
+        type: {type: string, enum: [missing, doubled, altered]}
+        kind: {type: string, enum: [charge, credit]}
+        upstream: {$ref: "#/components/schemas/PartyFigures"}
+        downstream: {$ref: "#/components/schemas/PartyFigures"}
+    PartyFigures:
+      type: object
+      additionalProperties: false
+      required: [domain, count, micros]
+      properties:
+        domain: {type: string}
+        count: {type: integer, format: int64}
+        micros: {type: integer, format: int64}
+    StatementSignature:
+      type: object
+      additionalProperties: false
+      required: [domain, certificate, signature]
+      properties:
+        domain: {type: string}
+        certificate: {type: string, description: "The PEM certificate of the node that signed."}
+        signature: {type: string, description: "Base64 of an ECDSA signature in DER over the SHA-256 of the content."}
     Change:
       type: object
       additionalProperties: false

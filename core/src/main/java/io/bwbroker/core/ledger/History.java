@@ -50,10 +50,11 @@ public record History(KeyValueView view) {
                 visitor);
     }
 
-    /** Visits the documents whose name starts with {@code namePrefix}, in the order of their names. */
-    public void scanDocuments(String namePrefix, Predicate<Document> visitor) {
+    /** Visits the documents whose name starts with {@code namePrefix} and sorts after {@code afterName}, in order. */
+    public void scanDocuments(String namePrefix, String afterName, Predicate<Document> visitor) {
+        String firstName = afterName.compareTo(namePrefix) < 0 ? namePrefix : afterName + '\0';
         view.scan(
-                Table.DOCUMENT.createKey(ByteString.copyFromUtf8(namePrefix)),
+                Table.DOCUMENT.createKey(ByteString.copyFromUtf8(firstName)),
                 Table.DOCUMENT.getEndKey(),
                 Document.parser(),
                 document -> document.getName().startsWith(namePrefix) && visitor.test(document));

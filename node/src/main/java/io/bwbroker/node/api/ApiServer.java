@@ -8,6 +8,7 @@ import io.bwbroker.node.api.routes.ListingRoutes;
 import io.bwbroker.node.api.routes.NodeRoutes;
 import io.bwbroker.node.api.routes.ReservationRoutes;
 import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.reconcile.ReconciliationRoutes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -33,6 +34,7 @@ public final class ApiServer implements AutoCloseable {
         new NodeRoutes(context, counters).addTo(routes);
         new ListingRoutes(context, listings).addTo(routes);
         new ConfigRoutes(context).addTo(routes);
+        new ReconciliationRoutes(context, listings).addTo(routes);
         dispatcher = new Dispatcher(context, limits, routes, counters);
         connections = new ConnectionSet(context.eventLoop(), limits, dispatcher);
     }

@@ -1,0 +1,105 @@
+package io.bwbroker.node.reconcile;
+
+import io.bwbroker.core.ledger.History;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.reconcile.Account;
+import io.bwbroker.proto.reconcile.BorderEntry;
+import io.bwbroker.proto.reconcile.Proposal;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * One party's view of a border. It is the only source of what a reconciliation reveals: it selects the entries that
+ * both parties share, and reduces each to the amount that passes between them.
+ */
+record Border(Proposal proposal, boolean initiator) {
+    /** A release that has not crossed the border after this long is a difference, whatever delays it. */
+    static final Duration MAX_RELEASE_DELAY = Duration.ofMinutes(10);
+
+    /** The last seq of each ledger. */
+    record LedgerPosition(long chargeSeq, long creditSeq) {
+        static final LedgerPosition START = new LedgerPosition(0, 0);
+    }
+
+    static boolean isCredit(Account account) {
+        return account == Account.CREDITS_TO_INITIATOR || account == Account.CREDITS_TO_RESPONDER;
+    }
+
+    static boolean isInitiatorUpstream(Account account) {
+        return account == Account.CHARGES_TO_INITIATOR || account == Account.CREDITS_TO_INITIATOR;
+    }
+
+    String getLocalId() {
+        return initiator ? proposal.getInitiator() : proposal.getResponder();
+    }
+
+    String getNeighbourId() {
+        return initiator ? proposal.getResponder() : proposal.getInitiator();
+    }
+
+    Account getAccount(boolean credit, boolean localIsUpstream) {
+        if (localIsUpstream == initiator) {
+            return credit ? Account.CREDITS_TO_INITIATOR : Account.CHARGES_TO_INITIATOR;
+        }
+        return credit ? Account.CREDITS_TO_RESPONDER : Account.CHARGES_TO_RESPONDER;
+    }
+
+    boolean isInPeriod(long billingTimeS) {
+        return (!proposal.hasFromS() || billingTimeS >= proposal.getFromS())
+                && (!proposal.hasToS() || billingTimeS < proposal.getToS());
+    }
+
+    /** Returns whether the reservation of {@code entry} crosses this border, in either direction. */
+    boolean isShared(LedgerEntry entry) {
+        // At the origin the payer is a customer, which may have the same name as the neighbour.
+        return entry.getDownstreamDomain().equals(getNeighbourId())
+                || (entry.getPayer().equals(getNeighbourId()) && !isLocalOrigin(entry.getReservationId()));
+    }
+
+    private boolean isLocalOrigin(String reservationId) {
+        return reservationId.startsWith(getLocalId())
+                && reservationId.startsWith("/", getLocalId().length());
+    }
+
+    /** Visits the shared entries of the period that follow {@code start}, and returns the end of the ledgers. */
+    LedgerPosition scanEntries(
+            LocalDomain.LedgerSnapshot snapshot, LedgerPosition start, Consumer<BorderEntry> visitor) {
+        History history = new History(snapshot.rows());
+        Projection charges = new Projection(false, start.chargeSeq(), snapshot.timeMs(), visitor);
+        Projection credits = new Projection(true, start.creditSeq(), snapshot.timeMs(), visitor);
+        history.scanCharges(start.chargeSeq(), charges);
+        history.scanCredits(start.creditSeq(), credits);
+        return new LedgerPosition(charges.lastSeq, credits.lastSeq);
+    }
+
+    private final class Projection implements Predicate<LedgerEntry> {
+        private final boolean credit;
+        private final long recentTimeMs;
+        private final Consumer<BorderEntry> visitor;
+        private long lastSeq;
+
+        Projection(boolean credit, long lastSeq, long nowMs, Consumer<BorderEntry> visitor) {
+            this.credit = credit;
+            this.lastSeq = lastSeq;
+            this.recentTimeMs = nowMs - MAX_RELEASE_DELAY.toMillis();
+            this.visitor = visitor;
+        }
+
+        @Override
+        public boolean test(LedgerEntry entry) {
+            lastSeq = entry.getSeq();
+            if (isInPeriod(entry.getBillingTimeS()) && isShared(entry)) {
+                boolean localIsUpstream = entry.getDownstreamDomain().equals(getNeighbourId());
+                visitor.accept(BorderEntry.newBuilder()
+                        .setAccount(getAccount(credit, localIsUpstream))
+                        .setReservationId(entry.getReservationId())
+                        .setMicros(entry.getDownstreamMicros() + (localIsUpstream ? 0 : entry.getAmountMicros()))
+                        .setBillingTimeS(entry.getBillingTimeS())
+                        .setRecent(credit && entry.getTimeMs() > recentTimeMs)
+                        .build());
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.bwbroker.node.reconcile;
+
+import static io.bwbroker.node.api.Route.Access.OPERATOR;
+
+import io.bwbroker.core.DomainView;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.ledger.History;
+import io.bwbroker.core.routing.Topology;
+import io.bwbroker.node.api.ApiContext;
+import io.bwbroker.node.api.Call;
+import io.bwbroker.node.api.Query;
+import io.bwbroker.node.api.Route;
+import io.bwbroker.node.api.RouteTable;
+import io.bwbroker.node.api.http.Response;
+import io.bwbroker.node.api.json.Field;
+import io.bwbroker.node.api.json.JsonBody;
+import io.bwbroker.node.api.listing.LineSource;
+import io.bwbroker.node.api.listing.Listings;
+import io.bwbroker.node.api.listing.RowCursor;
+import io.bwbroker.proto.Document;
+import io.bwbroker.proto.reconcile.Proposal;
+import io.bwbroker.proto.reconcile.SignedStatement;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** The operator calls that start a reconciliation and list the signed statements. */
+public final class ReconciliationRoutes {
+    private static final String PATH = "/v1/domain/reconciliations";
+    /** As for a reservation, a longer run is answered with 202, so that no connection waits in silence. */
+    private static final long PENDING_TIMEOUT_S = 5;
+
+    private static final Field<String> ID = Field.ofString("id");
+    private static final Field<String> NEIGHBOUR = Field.ofString("neighbour");
+    private static final Field<Long> FROM = Field.ofTime("from");
+    private static final Field<Long> TO = Field.ofTime("to");
+
+    private final ApiContext context;
+    private final Listings listings;
+    private final Reconciler reconciler;
+
+    public ReconciliationRoutes(ApiContext context, Listings listings) {
+        this.context = context;
+        this.listings = listings;
+        LocalDomain domain = new LocalDomain(
+                context.config().domain(),
+                context.eventLoop(),
+                context.broker(),
+                context.store(),
+                context.neighbours(),
+                context.identity(),
+                context.fatalErrorHandler());
+        reconciler = new Reconciler(domain, context.worker());
+    }
+
+    /** Also makes this node answer the reconciliations that its neighbours start. */
+    public void addTo(RouteTable routes) {
+        context.neighbours().setRequestHandler(reconciler);
+        routes.add(new Route("POST", PATH, OPERATOR, this::reconcile));
+        routes.add(new Route("GET", PATH, OPERATOR, this::listStatements));
+    }
+
+    private void reconcile(Call call) {
+        Proposal.Builder proposal = parseProposal(call.getBody());
+        call.read(view -> view.getConfig().getDirectory(), directory -> {
+            if (!new Topology(directory).getNeighbours(proposal.getInitiator()).contains(proposal.getResponder())) {
+                throw new InvalidInputException(
+                        "neighbour", proposal.getResponder() + " shares no link with " + proposal.getInitiator());
+            }
+            proposal.setCreatedAtS(context.broker().getLocalView().getTimeMs() / 1_000);
+            Response pending = Response.createJson(202, json -> json.writeStringField("id", proposal.getId()));
+            call.await(
+                    CompletableFuture.completedFuture(proposal.build())
+                            .thenCompose(reconciler::reconcile)
+                            .thenApplyAsync(ReconciliationRoutes::createResponse, context.worker())
+                            .exceptionally(ReconciliationRoutes::createProblem)
+                            .completeOnTimeout(pending, PENDING_TIMEOUT_S, TimeUnit.SECONDS),
+                    call::respond);
+        });
+    }
+
+    private Proposal.Builder parseProposal(byte[] content) {
+        JsonBody body = JsonBody.parse(content, NEIGHBOUR, FROM, TO, ID);
+        Proposal.Builder proposal = Proposal.newBuilder()
+                .setId(body.getOrDefault(ID, UUID.randomUUID().toString()))
+                .setInitiator(context.config().domain())
+                .setResponder(body.getRequired(NEIGHBOUR));
+        body.copyValue(FROM, proposal::setFromS);
+        body.copyValue(TO, proposal::setToS);
+        Identifiers.checkName("id", proposal.getId());
+        Identifiers.checkName("neighbour", proposal.getResponder());
+        if (proposal.hasFromS() && proposal.hasToS() && proposal.getToS() <= proposal.getFromS()) {
+            throw new InvalidInputException("to", "must be after from");
+        }
+        return proposal;
+    }
+
+    private static Response createResponse(SignedStatement statement) {
+        return Response.createJson(201, json -> StatementDocuments.writeStatement(json, statement));
+    }
+
+    private static Response createProblem(Throwable failure) {
+        if (failure.getCause() instanceof ReconciliationException cause) {
+            return Response.createProblem(503, String.valueOf(cause.getMessage()));
+        }
+        throw new CompletionException(failure);
+    }
+
+    private void listStatements(Call call) {
+        Query query = call.parseQuery();
+        query.rejectUnknownParameters(List.of("neighbour", "limit"));
+        String neighbourId = query.getString("neighbour");
+        if (!neighbourId.isEmpty()) {
+            Identifiers.checkName("neighbour", neighbourId);
+        }
+        String namePrefix = neighbourId.isEmpty() ? Statements.NAME_PREFIX : Statements.getNamePrefix(neighbourId);
+        long limit = query.getInteger("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+        call.<Long>callBrokerInline(
+                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                _ -> listings.streamSnapshot(
+                        call,
+                        Listings.NDJSON,
+                        history -> new LineSource<>(
+                                new DocumentCursor(history, namePrefix),
+                                (json, document) -> StatementDocuments.writeStatement(
+                                        json, SignedStatement.parseFrom(document.getContent())),
+                                limit)));
+    }
+
+    private static final class DocumentCursor implements RowCursor<Document> {
+        private final History history;
+        private final String namePrefix;
+        private String lastName = "";
+
+        DocumentCursor(History history, String namePrefix) {
+            this.history = history;
+            this.namePrefix = namePrefix;
+        }
+
+        @Override
+        public void resumeScan(Predicate<Document> visitor) {
+            history.scanDocuments(namePrefix, lastName, document -> {
+                lastName = document.getName();
+                return visitor.test(document);
+            });
+        }
+    }
+}
