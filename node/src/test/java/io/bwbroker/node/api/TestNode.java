@@ -127,9 +127,7 @@ final class TestNode implements Replica, Neighbours, BrokerEnvironment {
     }
 
     @Override
-    public void setRequestHandler(RequestHandler handler) {
-        throw new UnsupportedOperationException();
-    }
+    public void setRequestHandler(RequestHandler handler) {}
 
     @Override
     public Map<String, Boolean> getConnectionStates() {
