@@ -2,7 +2,6 @@ package io.bwbroker.cli.audit;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.audit.Violation.Promise;
 import io.bwbroker.cli.bench.HistoryWriter;

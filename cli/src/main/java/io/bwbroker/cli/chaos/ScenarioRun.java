@@ -91,8 +91,8 @@ final class ScenarioRun implements AutoCloseable {
     /** Starts the mixed workload, and returns once it is warm and has shown which domains are busy. */
     MixedWorkload startLoad(RetryPolicy policy, double bandwidthScale) throws InterruptedException {
         // Opens the operator connections, so that their handshakes are not part of a measured time.
-listHolds(listDomains());
-var options = new FeedGenerator.Options(seed, false, bandwidthScale, null, 0);
+        listHolds(listDomains());
+        var options = new FeedGenerator.Options(seed, false, bandwidthScale, null, 0);
         MixedWorkload workload = new MixedWorkload(new FeedGenerator(cluster.getManifest(), options), seed);
         LoadRun run = new LoadRun(openClient(policy), workload, workload::recordAnswer, _ -> {});
         CompletableFuture<LoadReport> report = new CompletableFuture<>();

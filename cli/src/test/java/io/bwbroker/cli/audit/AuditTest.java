@@ -61,34 +61,97 @@ class AuditTest {
                     fake.confirmReservation("equal-1", START);
                     fake.confirmReservation("equal-2", START);
                 }),
-                describeDefect(CAPACITY, "10001 Mbps exceeds 10000", fake -> fake.transit.holds.add(createHold("new", MBPS + 1))),
-                describeDefect(CAPACITY, "5000 Mbps exceeds 4999", fake -> fake.transit.windows.add(new MaintenanceWindow("bc", END.minusSeconds(1), END, MBPS - 1))),
-                describeDefect(CAPACITY, "its owner reports", fake -> fake.transit.links.add(new LinkLoad("ab", MBPS, MBPS, MBPS + 1))),
+                describeDefect(
+                        CAPACITY,
+                        "10001 Mbps exceeds 10000",
+                        fake -> fake.transit.holds.add(createHold("new", MBPS + 1))),
+                describeDefect(
+                        CAPACITY,
+                        "5000 Mbps exceeds 4999",
+                        fake -> fake.transit.windows.add(
+                                new MaintenanceWindow("bc", END.minusSeconds(1), END, MBPS - 1))),
+                describeDefect(
+                        CAPACITY,
+                        "its owner reports",
+                        fake -> fake.transit.links.add(new LinkLoad("ab", MBPS, MBPS, MBPS + 1))),
                 describeDefect(DURABILITY, "b has no allocation", fake -> fake.transit.allocations.clear()),
-                describeDefect(DURABILITY, "links=[ab], mbps=5000", fake -> fake.transit.allocations.set(0, createAllocation("live", MBPS, "ab"))),
-                describeDefect(DURABILITY, "mbps=1,", fake -> fake.transit.allocations.set(0, createAllocation("live", 1, "ab", "bc"))),
-                describeDefect(DURABILITY, "2 allocations", fake -> fake.origin.allocations.add(fake.origin.allocations.getFirst())),
+                describeDefect(
+                        DURABILITY,
+                        "links=[ab], mbps=5000",
+                        fake -> fake.transit.allocations.set(0, createAllocation("live", MBPS, "ab"))),
+                describeDefect(
+                        DURABILITY,
+                        "mbps=1,",
+                        fake -> fake.transit.allocations.set(0, createAllocation("live", 1, "ab", "bc"))),
+                describeDefect(
+                        DURABILITY,
+                        "2 allocations",
+                        fake -> fake.origin.allocations.add(fake.origin.allocations.getFirst())),
                 describeDefect(DURABILITY, "c has no admit decision", fake -> fake.destination.decisions.clear()),
-                describeDefect(DURABILITY, "no decision for its capacity refusal", fake -> fake.transit.decisions.removeLast()),
+                describeDefect(
+                        DURABILITY,
+                        "no decision for its capacity refusal",
+                        fake -> fake.transit.decisions.removeLast()),
                 describeDefect(DURABILITY, "decision seq=3 follows seq=1", fake -> fake.origin.decisions.remove(1)),
-                describeDefect(DURABILITY, "invalid Route", fake -> fake.putDocument(createDocument("live", "confirmed", START).put("destination", "stadium"))),
+                describeDefect(
+                        DURABILITY,
+                        "invalid Route",
+                        fake -> fake.putDocument(
+                                createDocument("live", "confirmed", START).put("destination", "stadium"))),
                 describeDefect(HOLDS, "b still holds 1 Mbps", fake -> fake.transit.holds.add(createHold("refused", 1))),
-                describeDefect(HOLDS, "allocation, but the reservation is refused", fake -> fake.transit.allocations.add(createAllocation("refused", 1, "ab"))),
-                describeDefect(HOLDS, "allocation after the release", fake -> fake.origin.allocations.add(createAllocation("released", MBPS, "stadium"))),
+                describeDefect(
+                        HOLDS,
+                        "allocation, but the reservation is refused",
+                        fake -> fake.transit.allocations.add(createAllocation("refused", 1, "ab"))),
+                describeDefect(
+                        HOLDS,
+                        "allocation after the release",
+                        fake -> fake.origin.allocations.add(createAllocation("released", MBPS, "stadium"))),
                 describeDefect(CHARGES, "c has no charge", fake -> fake.destination.charges.removeLast()),
-                describeDefect(CHARGES, "2 charges", fake -> fake.transit.charges.add(createEntry(3, "live", 200, "a", 300))),
-                describeDefect(CHARGES, "amountMicros=201", fake -> fake.transit.charges.set(0, createEntry(1, "live", 201, "a", 300))),
-                describeDefect(CHARGES, "payer=c", fake -> fake.transit.charges.set(0, createEntry(1, "live", 200, "c", 300))),
-                describeDefect(CHARGES, "downstreamMicros=299", fake -> fake.transit.charges.set(0, createEntry(1, "live", 200, "a", 299))),
-                describeDefect(CHARGES, "charge, but the reservation is refused", fake -> fake.transit.charges.add(createEntry(3, "refused", 200, "a", 300))),
-                describeDefect(CHARGES, "charge, but the reservation is unknown", fake -> fake.transit.charges.add(createEntry(3, "other", 200, "a", 300))),
-                describeDefect(CHARGES, "not on the confirmed path", fake -> fake.bystander.charges.add(createEntry(1, "live", 200, "a", 300))),
-                describeDefect(CHARGES, "charge seq=3 follows seq=1", fake -> fake.transit.charges.set(1, createEntry(3, "released", 200, "a", 300))),
-                describeDefect(CHARGES, "is not the sum", fake -> fake.putDocument(createDocument("live", "confirmed", START).put("total_micros", 601))),
+                describeDefect(
+                        CHARGES, "2 charges", fake -> fake.transit.charges.add(createEntry(3, "live", 200, "a", 300))),
+                describeDefect(
+                        CHARGES,
+                        "amountMicros=201",
+                        fake -> fake.transit.charges.set(0, createEntry(1, "live", 201, "a", 300))),
+                describeDefect(
+                        CHARGES, "payer=c", fake -> fake.transit.charges.set(0, createEntry(1, "live", 200, "c", 300))),
+                describeDefect(
+                        CHARGES,
+                        "downstreamMicros=299",
+                        fake -> fake.transit.charges.set(0, createEntry(1, "live", 200, "a", 299))),
+                describeDefect(
+                        CHARGES,
+                        "charge, but the reservation is refused",
+                        fake -> fake.transit.charges.add(createEntry(3, "refused", 200, "a", 300))),
+                describeDefect(
+                        CHARGES,
+                        "charge, but the reservation is unknown",
+                        fake -> fake.transit.charges.add(createEntry(3, "other", 200, "a", 300))),
+                describeDefect(
+                        CHARGES,
+                        "not on the confirmed path",
+                        fake -> fake.bystander.charges.add(createEntry(1, "live", 200, "a", 300))),
+                describeDefect(
+                        CHARGES,
+                        "charge seq=3 follows seq=1",
+                        fake -> fake.transit.charges.set(1, createEntry(3, "released", 200, "a", 300))),
+                describeDefect(
+                        CHARGES,
+                        "is not the sum",
+                        fake -> fake.putDocument(
+                                createDocument("live", "confirmed", START).put("total_micros", 601))),
                 describeDefect(CHARGES, "no credit for the release", fake -> fake.transit.credits.clear()),
-                describeDefect(CHARGES, "2 credits", fake -> fake.transit.credits.add(createEntry(2, "released", 50, "", 0))),
-                describeDefect(CHARGES, "credited 51", fake -> fake.transit.credits.set(0, createEntry(1, "released", 51, "", 0))),
-                describeDefect(CHARGES, "was not released", fake -> fake.transit.credits.add(createEntry(2, "live", 50, "", 0))));
+                describeDefect(
+                        CHARGES, "2 credits", fake -> fake.transit.credits.add(createEntry(2, "released", 50, "", 0))),
+                describeDefect(
+                        CHARGES,
+                        "credited 51",
+                        fake -> fake.transit.credits.set(0, createEntry(1, "released", 51, "", 0))),
+                describeDefect(
+                        CHARGES,
+                        "was not released",
+                        fake -> fake.transit.credits.add(createEntry(2, "live", 50, "", 0))));
     }
 
     @ParameterizedTest(name = "{0}: {1}")
@@ -171,7 +234,8 @@ class AuditTest {
             transit.holds.add(createHold("new", 2 * MBPS));
         });
 
-        assertThat(CapacityCheck.findViolations(transit, transit.listAllocations())).isEmpty();
+        assertThat(CapacityCheck.findViolations(transit, transit.listAllocations()))
+                .isEmpty();
     }
 
     @Test

@@ -77,7 +77,8 @@ class LoadClientTest {
     void waitsForRetryAfter() throws Exception {
         AtomicBoolean isFirst = new AtomicBoolean(true);
         Response overloaded = new Response(429, "{}", Map.of("retry-after", "1"));
-        LoadClient client = openClient(startServer(1, (_, _) -> isFirst.getAndSet(false) ? overloaded : CONFIRMED), POLICY);
+        LoadClient client =
+                openClient(startServer(1, (_, _) -> isFirst.getAndSet(false) ? overloaded : CONFIRMED), POLICY);
 
         Answer answer = client.sendCall(CALL).join();
 
@@ -91,7 +92,8 @@ class LoadClientTest {
         List<Integer> nodeIndexes = new CopyOnWriteArrayList<>();
         DomainEndpoint endpoint = startServer(3, (nodeIndex, _) -> {
             nodeIndexes.add(nodeIndex);
-            return new Response(201, "{}", Map.of("broker-leader", leaderUrl.join().toString()));
+            return new Response(
+                    201, "{}", Map.of("broker-leader", leaderUrl.join().toString()));
         });
         leaderUrl.complete(endpoint.nodeUrls().get(2));
         LoadClient client = openClient(endpoint, POLICY);

@@ -64,7 +64,9 @@ class ChaosIT {
 
         JsonNode report = Json.MAPPER.readTree(result.stdout());
         assumeFalse(report.path("status").asText().equals("SKIPPED"), report.path("problems")::toString);
-        assertThat(result.exitCode()).as("%s%s", result.stdout(), result.stderr()).isZero();
+        assertThat(result.exitCode())
+                .as("%s%s", result.stdout(), result.stderr())
+                .isZero();
         assertThat(report.at("/audit/clean").asBoolean()).isTrue();
         assertThat(report.at("/audit/confirmed_count").asLong()).isPositive();
         System.out.println(scenario + " " + report.get("figures"));
