@@ -6,6 +6,7 @@ import io.bwbroker.cli.chaos.ChaosCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
 import io.bwbroker.cli.node.NodeCommand;
+import io.bwbroker.cli.reconcile.ReconcileCommand;
 import io.bwbroker.cli.reservation.DirectoryCommand;
 import io.bwbroker.cli.reservation.GetCommand;
 import io.bwbroker.cli.reservation.ListCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Command;
             CommandLine.HelpCommand.class,
             BenchCommand.class,
             AuditCommand.class,
+            ReconcileCommand.class,
             ChaosCommand.class,
         })
 public final class Main {
