@@ -5,6 +5,7 @@ import io.bwbroker.cli.bench.BenchCommand;
 import io.bwbroker.cli.chaos.ChaosCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
+import io.bwbroker.cli.demo.DemoCommand;
 import io.bwbroker.cli.node.NodeCommand;
 import io.bwbroker.cli.reconcile.ReconcileCommand;
 import io.bwbroker.cli.reservation.DirectoryCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         description = "Reserves bandwidth end to end across independently run networks.",
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             TopologyCommand.class,
@@ -49,12 +51,12 @@ import picocli.CommandLine.Command;
             BookCommand.class,
             StatementCommand.class,
             ConsoleCommand.class,
-            AutoComplete.GenerateCompletion.class,
-            CommandLine.HelpCommand.class,
             BenchCommand.class,
             AuditCommand.class,
             ReconcileCommand.class,
             ChaosCommand.class,
+            AutoComplete.GenerateCompletion.class,
+            CommandLine.HelpCommand.class,
         })
 public final class Main {
     private Main() {}

@@ -75,8 +75,7 @@ final class AotTraining {
         Files.createDirectories(installation.getCacheDirectory());
         Path partialFile = Path.of(cacheFile + "." + ProcessHandle.current().pid());
         try (TemporaryCluster temporary = new TemporaryCluster(TopologyFile.parse("training.yaml", TOPOLOGY))) {
-            new AotTraining(temporary.getCluster())
-                    .recordClasses(new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + partialFile)));
+            new AotTraining(temporary.getCluster()).recordClasses(NodeJvm.createRecording(installation, partialFile));
             Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(partialFile);

@@ -60,15 +60,8 @@ public final class MachineResources {
     }
 
     static void checkMemory(int startingNodeCount, int runningNodeCount) throws IOException {
-        // The JVM reports the cgroup's limit as the total if that is lower than the machine's memory.
-        long limitBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        checkAvailableMemory(
-                startingNodeCount,
-                Math.min(readAvailableBytes(), limitBytes - runningNodeCount * NodeJvm.EXPECTED_RESIDENT_BYTES));
-    }
-
-    static void checkAvailableMemory(int startingNodeCount, long availableBytes) {
+        long availableBytes = Math.min(
+                readAvailableBytes(), readMemoryLimitBytes() - runningNodeCount * NodeJvm.EXPECTED_RESIDENT_BYTES);
         long requiredBytes = startingNodeCount * NodeJvm.EXPECTED_RESIDENT_BYTES;
         if (startingNodeCount > 0 && requiredBytes > availableBytes) {
             throw new CommandException(String.format(
@@ -79,6 +72,11 @@ public final class MachineResources {
                     requiredBytes >> 20,
                     Math.max(0, availableBytes) >> 20));
         }
+    }
+
+    /** Returns the limit of this process's cgroup, or the machine's memory if that is lower. */
+    static long readMemoryLimitBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     private static long readAvailableBytes() throws IOException {

@@ -41,13 +41,20 @@ public final class NodeJvm {
         this(installation, listDefaultFlags(installation));
     }
 
-    NodeJvm(Installation installation, List<String> extraFlags) {
+    private NodeJvm(Installation installation, List<String> extraFlags) {
         commandPrefix.add(installation.getJavaExecutable().toString());
         commandPrefix.addAll(COMMON_FLAGS);
         commandPrefix.addAll(SHARED_MACHINE_FLAGS);
         commandPrefix.add("-Djava.library.path=" + installation.getNativeDirectory());
         commandPrefix.addAll(extraFlags);
         commandPrefix.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS));
+    }
+
+    /** The JVM writes {@code cacheFile} when it exits. It omits method profiles, which only C2 would use. */
+    static NodeJvm createRecording(Installation installation, Path cacheFile) {
+        return new NodeJvm(
+                installation,
+                List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
@@ -65,7 +72,9 @@ public final class NodeJvm {
         List<String> flags = new ArrayList<>();
         Path cacheFile = installation.getAotCacheFile();
         if (Files.exists(cacheFile)) {
-            flags.add("-XX:AOTCache=" + cacheFile);
+            // Relocating the cache to a random address would give every process a private copy of 20 MiB of it.
+            flags.addAll(List.of(
+                    "-XX:AOTCache=" + cacheFile, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         }
         flags.addAll(Splitter.on(CharMatcher.whitespace())
                 .omitEmptyStrings()

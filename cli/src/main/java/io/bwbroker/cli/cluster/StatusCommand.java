@@ -3,8 +3,10 @@ package io.bwbroker.cli.cluster;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
+import io.bwbroker.cli.text.TextTable;
 import io.bwbroker.client.OperatorClient.NodeStatus;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,15 +75,10 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
     }
 
     private static void printTable(List<Row> rows) {
-        int idWidth = rows.stream().mapToInt(row -> row.node().length()).max().orElseThrow();
-        String format = "%-" + idWidth + "s  %-12s  %-5s  %-7s  %s%n";
-        System.out.printf(format, "NODE", "ROLE", "READY", "PID", "URL");
-        rows.forEach(row -> System.out.printf(
-                format,
-                row.node(),
-                row.role(),
-                row.ready() ? "yes" : "no",
-                row.pid() == null ? "-" : row.pid(),
-                row.url()));
+        TextTable table = new TextTable("node", "role", "ready", "pid", "url");
+        rows.forEach(row -> table.addRow(row.node(), row.role(), row.ready() ? "yes" : "no", row.pid(), row.url()));
+        PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+        table.print(output, "");
+        output.flush();
     }
 }

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 public final class TemporaryCluster implements AutoCloseable {
     private final Path directory;
     private final LocalCluster cluster;
-    private volatile boolean keepsFiles;
+    private boolean keepsFiles;
     private boolean isClosed;
 
     /** Writes the cluster and starts nothing. */
@@ -36,7 +36,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Makes {@link #close} leave the directory, with the logs, for inspection. */
-    public void keepFiles() {
+    public synchronized void keepFiles() {
         keepsFiles = true;
     }
 

@@ -27,7 +27,9 @@ public final class TopologyGenerator {
     private static final int MAX_DOMAIN_COUNT = 2_000;
     private static final double MAX_CAPACITY_FACTOR = 1_000;
 
+    /** Larger graphs vary less and cost more, so they get proportionally fewer candidates. */
     private static final int CANDIDATE_GRAPH_COUNT = 32;
+
     private static final double TARGET_HUB_SHARE = 0.6;
     /** 80,000 active feeds and a burst of 60,000, at the mean bandwidth. */
     private static final double PEAK_LOAD_MBPS = 140_000 * (Workload.MIN_MBPS + Workload.MAX_MBPS) / 2.0;
@@ -88,7 +90,8 @@ public final class TopologyGenerator {
 
     private Federation createFederation() {
         Candidate best = Stream.generate(this::createCandidate)
-                .limit(CANDIDATE_GRAPH_COUNT)
+                .limit(Math.ceilDiv(
+                        CANDIDATE_GRAPH_COUNT * FULL_DOMAIN_COUNT, Math.max(FULL_DOMAIN_COUNT, domainCount)))
                 .min(Comparator.comparingDouble(Candidate::computePenalty))
                 .orElseThrow();
         List<Federation.Site> sites = Stream.concat(

@@ -1,0 +1,43 @@
+package io.bwbroker.cli.demo;
+
+import io.bwbroker.cli.cluster.TemporaryCluster;
+import io.bwbroker.cli.topology.Federation;
+import io.bwbroker.cli.topology.Preset;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "demo",
+        description = "Starts a small federation, runs a kickoff with a leader crash, audits it and stops.")
+public final class DemoCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter output = spec.commandLine().getOut();
+        Federation federation = Preset.SMALL.generateFederation();
+        boolean isSuccess;
+        try (TemporaryCluster cluster = new TemporaryCluster(federation)) {
+            try {
+                isSuccess = new Demo(federation, cluster.getCluster(), output).runSteps();
+            } catch (IOException | RuntimeException failure) {
+                cluster.keepFiles();
+                throw failure;
+            }
+            if (!isSuccess) {
+                cluster.keepFiles();
+                output.println("\nThe demo failed. The logs and data are in " + cluster.getDirectory());
+            }
+        }
+        if (isSuccess) {
+            output.println("\nAll nodes are stopped. For a federation that stays up:");
+            output.println("  bwbroker cluster up --dir DIR --preset small");
+        }
+        return isSuccess ? 0 : 1;
+    }
+}
