@@ -4,13 +4,13 @@ import { formatGbps, formatNumber, formatTime } from "./format.js";
 
 const HOUR_MS = 3_600_000;
 const SPANS_MS = new Map([
-  ["6 h", 6 * HOUR_MS],
+  ["6h", 6 * HOUR_MS],
   ["Day", 24 * HOUR_MS],
   ["Week", 168 * HOUR_MS],
   ["Month", 720 * HOUR_MS],
   ["Year", 8760 * HOUR_MS],
 ]);
-const PLOT = { left: 44, top: 20, width: 320, height: 170 };
+const PLOT = { left: 56, top: 26, width: 308, height: 170 };
 
 /**
  * @param {CalendarStep[]} steps each lasts until the next
@@ -19,18 +19,21 @@ const PLOT = { left: 44, top: 20, width: 320, height: 170 };
  * @param {number} capacityMbps
  */
 function drawChart(steps, fromMs, spanMs, capacityMbps) {
-  const maxMbps = Math.max(1, capacityMbps, ...steps.map((step) => step.total_mbps));
+  // The axis ends at the capacity, or at a half, a quarter and so on of it if the load would be too low to see.
+  const peakMbps = Math.max(0, ...steps.map((step) => step.total_mbps));
+  const zoom = peakMbps > 0 ? 2 ** Math.max(0, Math.floor(Math.log2(capacityMbps / peakMbps)) - 1) : 1;
+  const maxMbps = Math.max(1, capacityMbps / zoom, peakMbps);
   const [right, bottom] = [PLOT.left + PLOT.width, PLOT.top + PLOT.height];
   const getX = (/** @type {number} */ timeMs) => PLOT.left + ((timeMs - fromMs) / spanMs) * PLOT.width;
   const getY = (/** @type {number} */ mbps) => bottom - (mbps / maxMbps) * PLOT.height;
   const grid = [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
-    const y = getY(fraction * capacityMbps);
+    const y = getY(fraction * maxMbps);
     return [
-      createSvg("line", { class: fraction === 1 ? "capacity" : "", x1: PLOT.left, x2: right, y1: y, y2: y }),
+      createSvg("line", { class: fraction * maxMbps === capacityMbps ? "capacity" : "", x1: PLOT.left, x2: right, y1: y, y2: y }),
       createSvg(
         "text",
         { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" },
-        formatNumber(Math.round((fraction * capacityMbps) / 100) / 10),
+        formatNumber(Math.round((fraction * maxMbps) / 100) / 10),
       ),
     ];
   });
@@ -127,7 +130,7 @@ export function createCalendar(owner, linkId) {
       createHtml(
         "small",
         { class: "muted" },
-        "Blue is committed, yellow is held, and the dashed line is the capacity.",
+        "Blue is committed, yellow is held, and a dashed line is the capacity.",
       ),
     ],
     /** @param {number} currentCapacityMbps */

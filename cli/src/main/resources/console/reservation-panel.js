@@ -104,8 +104,8 @@ function createActions(app, origin, requestId) {
   const form = createHtml(
     "form",
     { class: "reservation-actions" },
-    createHtml("label", {}, "ID of the extension", extensionId),
-    createHtml("label", {}, "Minutes", minutes),
+    createHtml("label", { class: "wide" }, "Request ID of the extension", extensionId),
+    createHtml("label", {}, "Extra minutes", minutes),
     createHtml("button", { id: "extend" }, "Extend"),
   );
   const showResult = (/** @type {Reservation} */ result) => {

@@ -58,7 +58,11 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Releases the rest of a confirmed reservation, and returns once every domain has done so. */
     public Reservation release(String requestId) {
-        return send(new Call("DELETE", createPath(requestId), null, true), Reservation.class);
+        HttpResponse<byte[]> response = transport.send(new Call("DELETE", createPath(requestId), null, true));
+        if (response.statusCode() == 409) {
+            throw new RejectedException(409, requestId + " is pending or refused, so it cannot be released");
+        }
+        return Json.read(transport.requireSuccess(response), Reservation.class);
     }
 
     public Quote quote(ReservationRequest request) {

@@ -67,7 +67,7 @@ public final class ListCommand extends CustomerCommand {
                     Formats.formatGbps(reservation.mbps()),
                     reservation.start(),
                     reservation.end(),
-                    totalMicros == null ? null : Formats.formatAmount(totalMicros));
+                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
         });
         table.print(output, "");
         return 0;

@@ -1,0 +1,46 @@
+package io.bwbroker.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.cli.console.ReservationIndex.Page;
+import io.bwbroker.cli.console.ReservationIndex.Summary;
+import io.bwbroker.client.Hop;
+import io.bwbroker.client.Reservation;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReservationIndexTest {
+    private final ReservationIndex index = new ReservationIndex(Map.of());
+
+    @Test
+    void returnsOnePageOfTheMatchesNewestFirst() {
+        for (int number = 0; number < 80_000; number++) {
+            index.update(createReservation(number, number % 2 == 0 ? "active" : "ended"));
+        }
+
+        Page page = index.search(" STADIUM-4 transit ", "active", 1);
+
+        assertThat(page.totalCount()).isEqualTo(80_000);
+        assertThat(page.matchCount()).isEqualTo(8_000);
+        assertThat(page.reservations()).hasSize(50).first().extracting(Summary::requestId).isEqualTo("r79494");
+        assertThat(index.search("", "", Integer.MAX_VALUE).reservations().getLast().requestId()).isEqualTo("r0");
+        assertThat(index.search("absent", "", 3).reservations()).isEmpty();
+    }
+
+    @Test
+    void ignoresAnOlderStateFromASlowListing() {
+        index.update(createReservation(1, "released"));
+        index.update(createReservation(1, "active"));
+
+        assertThat(index.search("", "", 0).reservations()).extracting(Summary::status).containsExactly("released");
+    }
+
+    private static Reservation createReservation(int number, String state) {
+        Instant time = Instant.ofEpochSecond(number);
+        return new Reservation("d1/c/r" + number, "r" + number, Reservation.Outcome.CONFIRMED, state, "stadium-" + number % 10,
+                "studio", 6000, time, time, List.of("l1"), List.of(new Hop("transit", "admit", 1L, null)), 1L, null, null,
+                List.of(), time, null, null, null);
+    }
+}

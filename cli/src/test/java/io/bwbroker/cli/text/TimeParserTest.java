@@ -1,0 +1,66 @@
+package io.bwbroker.cli.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bwbroker.cli.text.TimeParser.DateOrder;
+import java.time.Instant;
+import java.time.ZoneId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeParserTest {
+    private static final ZoneId BERLIN = ZoneId.of("Europe/Berlin");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-03-06T19:45:00Z                |     | 2027-03-06T19:45:00Z
+            2027-03-06t19:45:00.000z            |     | 2027-03-06T19:45:00Z
+            2027-03-06 19:45 +0530              |     | 2027-03-06T14:15:00Z
+            2027-03-06 19:45 GMT-5:30           |     | 2027-03-07T01:15:00Z
+            2027-03-06 19:45 UTC                |     | 2027-03-06T19:45:00Z
+            2027/7/6 19:45                      | DMY | 2027-07-06T17:45:00Z
+            06.03.2027 19:45                    |     | 2027-03-06T18:45:00Z
+            16/03/27 24:00                      |     | 2027-03-16T23:00:00Z
+            3/16/2027 12:05 AM                  |     | 2027-03-15T23:05:00Z
+            03/03/2027 12:05 pm                 |     | 2027-03-03T11:05:00Z
+            03/04/2027 9:00                     | DMY | 2027-04-03T07:00:00Z
+            03/04/2027 9:00                     | MDY | 2027-03-04T08:00:00Z
+            27-03-28 9:00                       | YMD | 2027-03-28T07:00:00Z
+            6-Mar-27 19:45                      |     | 2027-03-06T18:45:00Z
+            Saturday, March 6th, 2027 at 7:45PM |     | 2027-03-06T18:45:00Z
+            2027-10-31 02:30+01:00              |     | 2027-10-31T01:30:00Z
+            """)
+    void readsUnambiguousTimes(String text, DateOrder dateOrder, Instant expected) throws InvalidValueException {
+        assertThat(new TimeParser(BERLIN, dateOrder).parseTime(text)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            03/04/2027 19:45         | 2027-04-03 or 2027-03-04; pass --date-order
+            27-03-28 19:45           | the year can be 2027 or 2028
+            2027-10-31 02:30         | add the offset +02:00 or +01:00
+            2027-03-28 02:30         | does not exist in Europe/Berlin
+            2027-02-29 10:00         | is not a valid time
+            2027-03-06 19:45 IST     | zone abbreviation IST
+            2027-03-06 19:45 PM      | needs 1 to 12
+            2027-03-06 19:45:00.5Z   | whole seconds
+            Sun 2027-03-06 19:45     | wrong weekday
+            2027-03-06               | is not a date with a time of day
+            46452.82                 | is not a date with a time of day
+            """)
+    void rejectsAmbiguousAndInvalidTimes(String text, String expectedMessage) {
+        assertThatThrownBy(() -> new TimeParser(BERLIN, null).parseTime(text))
+                .isInstanceOf(InvalidValueException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void requiresAZoneForALocalTimeButNotForADate() throws InvalidValueException {
+        TimeParser parser = new TimeParser(null, null);
+
+        assertThatThrownBy(() -> parser.parseTimeOrDate("2027-03-06 19:45")).hasMessageContaining("pass --timezone");
+        assertThat(parser.parseTimeOrDate("2027-03-06")).isEqualTo("2027-03-06T00:00:00Z");
+    }
+}
