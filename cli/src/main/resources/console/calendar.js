@@ -29,7 +29,13 @@ function drawChart(steps, fromMs, spanMs, capacityMbps) {
   const grid = [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
     const y = getY(fraction * maxMbps);
     return [
-      createSvg("line", { class: fraction * maxMbps === capacityMbps ? "capacity" : "", x1: PLOT.left, x2: right, y1: y, y2: y }),
+      createSvg("line", {
+        class: fraction * maxMbps === capacityMbps ? "capacity" : "",
+        x1: PLOT.left,
+        x2: right,
+        y1: y,
+        y2: y,
+      }),
       createSvg(
         "text",
         { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" },
@@ -127,11 +133,7 @@ export function createCalendar(owner, linkId) {
       createHtml("h3", {}, "Calendar (UTC)"),
       controls,
       chart,
-      createHtml(
-        "small",
-        { class: "muted" },
-        "Blue is committed, yellow is held, and a dashed line is the capacity.",
-      ),
+      createHtml("small", { class: "muted" }, "Blue is committed, yellow is held, and a dashed line is the capacity."),
     ],
     /** @param {number} currentCapacityMbps */
     refresh(currentCapacityMbps) {

@@ -6,7 +6,9 @@ const SAMPLE_COUNT = 60;
 /** @param {number[]} values oldest first */
 function createSparkline(values) {
   const max = Math.max(1, ...values);
-  const points = values.map((value, index) => `${(SAMPLE_COUNT * index) / Math.max(1, values.length - 1)},${19 - (18 * value) / max}`);
+  const points = values.map(
+    (value, index) => `${(SAMPLE_COUNT * index) / Math.max(1, values.length - 1)},${19 - (18 * value) / max}`,
+  );
   return createSvg(
     "svg",
     { class: "sparkline", viewBox: `0 0 ${SAMPLE_COUNT} 20`, preserveAspectRatio: "none" },

@@ -14,7 +14,6 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.time.Instant;
@@ -113,9 +112,9 @@ public final class OperatorClient implements AutoCloseable {
                 Call.get(path),
                 head -> head.statusCode() == 200
                         ? BodySubscribers.mapping(BodySubscribers.ofInputStream(), body -> body)
-                        : BodySubscribers.mapping(BodyHandlers.ofByteArray().apply(head), body -> body));
+                        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> body));
         if (!(response.body() instanceof InputStream body)) {
-            throw transport.createRejection(response.statusCode(), (byte[]) response.body());
+            throw transport.createRejection(response);
         }
         try (BufferedReader reader = new BufferedReader(new InputStreamReader(addReadTimeout(body), UTF_8))) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {

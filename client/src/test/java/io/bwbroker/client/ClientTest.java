@@ -22,8 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClientTest {
-    private static final ReservationRequest REQUEST =
-            ReservationRequest.between("a", "b", 6000).duration(Duration.ofHours(1)).build();
+    private static final ReservationRequest REQUEST = ReservationRequest.between("a", "b", 6000)
+            .duration(Duration.ofHours(1))
+            .build();
     private static final String EXPECTED_PUT =
             "PUT /v1/reservations/r1 {\"source\":\"a\",\"destination\":\"b\",\"mbps\":6000,\"duration_s\":3600}";
     private static final String CONFIRMED = """
@@ -52,7 +53,9 @@ class ClientTest {
     @Test
     void repeatsTheSameRequestUntilTheOutcomeIsFinal() throws IOException {
         MockNode node = startNode(
-                createResponse(202, "{}"), createResponse(429, "{}", "Retry-After", "1"), createResponse(503, ""),
+                createResponse(202, "{}"),
+                createResponse(429, "{}", "Retry-After", "1"),
+                createResponse(503, ""),
                 createResponse(201, CONFIRMED));
         long startNanos = System.nanoTime();
 
@@ -71,15 +74,20 @@ class ClientTest {
         MockNode silent = startNode(SILENCE);
         MockNode healthy = startNode(createResponse(201, CONFIRMED));
 
-        assertThat(createClient(disconnecting, silent, healthy).reserve("r1", REQUEST).isConfirmed()).isTrue();
+        assertThat(createClient(disconnecting, silent, healthy)
+                        .reserve("r1", REQUEST)
+                        .isConfirmed())
+                .isTrue();
         assertThat(healthy.getCalls()).containsOnly(EXPECTED_PUT);
     }
 
     @Test
     void followsLeaderHintsOnlyToConfiguredNodes() throws IOException {
         MockNode unlisted = startNode(createResponse(201, CONFIRMED));
-        MockNode leader = startNode(createResponse(201, CONFIRMED, "Broker-Leader", unlisted.getUrl().toString()));
-        MockNode follower = startNode(createResponse(201, CONFIRMED, "Broker-Leader", leader.getUrl().toString()));
+        MockNode leader = startNode(createResponse(
+                201, CONFIRMED, "Broker-Leader", unlisted.getUrl().toString()));
+        MockNode follower = startNode(
+                createResponse(201, CONFIRMED, "Broker-Leader", leader.getUrl().toString()));
         BrokerClient client = createClient(follower, leader);
 
         List.of("r1", "r2", "r3").forEach(requestId -> client.reserve(requestId, REQUEST));
@@ -90,8 +98,8 @@ class ClientTest {
 
     @Test
     void reportsAnUnknownOutcomeAtTheTimeout() throws IOException {
-        try (BrokerClient client =
-                new BrokerClient(createEndpoint(startNode(createResponse(202, "{}"))), "token", Duration.ofSeconds(1))) {
+        try (BrokerClient client = new BrokerClient(
+                createEndpoint(startNode(createResponse(202, "{}"))), "token", Duration.ofSeconds(1))) {
             assertThatThrownBy(() -> client.reserve("r1", REQUEST))
                     .isInstanceOf(OutcomeUnknownException.class)
                     .hasMessageContaining("no final answer to PUT /v1/reservations/r1");
@@ -100,13 +108,15 @@ class ClientTest {
 
     @Test
     void returnsARefusalAndThrowsARejection() throws IOException {
-        BrokerClient refusing =
-                createClient(startNode(createResponse(409, "{\"outcome\": \"refused\", \"refusal\": {\"reason\": \"price\"}}")));
+        BrokerClient refusing = createClient(
+                startNode(createResponse(409, "{\"outcome\": \"refused\", \"refusal\": {\"reason\": \"price\"}}")));
         BrokerClient rejecting = createClient(startNode(createResponse(422, "{\"detail\": \"mbps differs\"}")));
 
         assertThat(refusing.reserve("r1", REQUEST).refusal().reason()).isEqualTo("price");
         assertThatThrownBy(() -> rejecting.reserve("r1", REQUEST))
-                .isInstanceOfSatisfying(RejectedException.class, failure -> assertThat(failure.getStatusCode()).isEqualTo(422))
+                .isInstanceOfSatisfying(
+                        RejectedException.class,
+                        failure -> assertThat(failure.getStatusCode()).isEqualTo(422))
                 .hasMessageContaining("mbps differs");
     }
 
@@ -144,10 +154,13 @@ class ClientTest {
     @Test
     void listsAllPagesIncludingEmptyOnes() throws IOException {
         Map<String, String> pagesByQuery = Map.of(
-                "limit=1000&state=active", "{\"reservations\": [], \"next\": \"c1\"}",
-                "limit=1000&after=c1&state=active", "{\"reservations\": [" + CONFIRMED + "], \"next\": null}");
-        MockNode node = startNode(exchange ->
-                createResponse(200, pagesByQuery.get(exchange.getRequestURI().getQuery())).handle(exchange));
+                "limit=1000&state=active",
+                "{\"reservations\": [], \"next\": \"c1\"}",
+                "limit=1000&after=c1&state=active",
+                "{\"reservations\": [" + CONFIRMED + "], \"next\": null}");
+        MockNode node = startNode(exchange -> createResponse(
+                        200, pagesByQuery.get(exchange.getRequestURI().getQuery()))
+                .handle(exchange));
 
         assertThat(createClient(node).list(new ReservationFilter(null, "active", null, null, null, null)))
                 .extracting(Reservation::reservationId)
@@ -203,6 +216,7 @@ class ClientTest {
     }
 
     private static DomainEndpoint createEndpoint(MockNode... nodes) {
-        return new DomainEndpoint("d1", Arrays.stream(nodes).map(MockNode::getUrl).toList(), identity.caFile());
+        return new DomainEndpoint(
+                "d1", Arrays.stream(nodes).map(MockNode::getUrl).toList(), identity.caFile());
     }
 }

@@ -15,9 +15,21 @@ record TestIdentity(Path caFile, SSLContext serverContext) {
     static TestIdentity generate(Path directory, String name) throws Exception {
         Path keyStoreFile = directory.resolve(name + ".p12");
         Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                        "-genkeypair", "-alias", name, "-keyalg", "EC", "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1",
-                        "-storepass", PASSWORD, "-keystore", keyStoreFile.toString())
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-alias",
+                        name,
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=" + name,
+                        "-ext",
+                        "san=ip:127.0.0.1",
+                        "-storepass",
+                        PASSWORD,
+                        "-keystore",
+                        keyStoreFile.toString())
                 .start();
         assertThat(keytool.waitFor()).isZero();
         KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), PASSWORD.toCharArray());
@@ -26,6 +38,9 @@ record TestIdentity(Path caFile, SSLContext serverContext) {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(keys.getKeyManagers(), null, null);
         return new TestIdentity(
-                Files.write(directory.resolve(name + ".crt"), keyStore.getCertificate(name).getEncoded()), context);
+                Files.write(
+                        directory.resolve(name + ".crt"),
+                        keyStore.getCertificate(name).getEncoded()),
+                context);
     }
 }

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 
 /** Processes rows concurrently, with separate workers for each origin so that a failed origin delays no other. */
 final class OriginWorkers {
-    private static final int TOTAL_WORKER_COUNT = 512;
+    private static final int TOTAL_WORKER_COUNT = 1024;
     private static final int MIN_WORKERS_PER_ORIGIN = 2;
-    private static final int MAX_WORKERS_PER_ORIGIN = 64;
+    private static final int MAX_WORKERS_PER_ORIGIN = 256;
 
     private OriginWorkers() {}
 

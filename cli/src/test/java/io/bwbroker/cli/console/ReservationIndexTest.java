@@ -24,8 +24,16 @@ class ReservationIndexTest {
 
         assertThat(page.totalCount()).isEqualTo(80_000);
         assertThat(page.matchCount()).isEqualTo(8_000);
-        assertThat(page.reservations()).hasSize(50).first().extracting(Summary::requestId).isEqualTo("r79494");
-        assertThat(index.search("", "", Integer.MAX_VALUE).reservations().getLast().requestId()).isEqualTo("r0");
+        assertThat(page.reservations())
+                .hasSize(50)
+                .first()
+                .extracting(Summary::requestId)
+                .isEqualTo("r79494");
+        assertThat(index.search("", "", Integer.MAX_VALUE)
+                        .reservations()
+                        .getLast()
+                        .requestId())
+                .isEqualTo("r0");
         assertThat(index.search("absent", "", 3).reservations()).isEmpty();
     }
 
@@ -34,13 +42,32 @@ class ReservationIndexTest {
         index.update(createReservation(1, "released"));
         index.update(createReservation(1, "active"));
 
-        assertThat(index.search("", "", 0).reservations()).extracting(Summary::status).containsExactly("released");
+        assertThat(index.search("", "", 0).reservations())
+                .extracting(Summary::status)
+                .containsExactly("released");
     }
 
     private static Reservation createReservation(int number, String state) {
         Instant time = Instant.ofEpochSecond(number);
-        return new Reservation("d1/c/r" + number, "r" + number, Reservation.Outcome.CONFIRMED, state, "stadium-" + number % 10,
-                "studio", 6000, time, time, List.of("l1"), List.of(new Hop("transit", "admit", 1L, null)), 1L, null, null,
-                List.of(), time, null, null, null);
+        return new Reservation(
+                "d1/c/r" + number,
+                "r" + number,
+                Reservation.Outcome.CONFIRMED,
+                state,
+                "stadium-" + number % 10,
+                "studio",
+                6000,
+                time,
+                time,
+                List.of("l1"),
+                List.of(new Hop("transit", "admit", 1L, null)),
+                1L,
+                null,
+                null,
+                List.of(),
+                time,
+                null,
+                null,
+                null);
     }
 }

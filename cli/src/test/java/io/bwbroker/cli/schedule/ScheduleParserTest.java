@@ -29,8 +29,10 @@ class ScheduleParserTest {
 
     @Test
     void readsASemicolonFileWithTitleAndEmptyRows() throws IOException {
-        String text = "\uFEFFsep=;\r\n\"Round 28\", final;;\r\n\r\nEND ;Start;Notes;Gbps;Destination;Source;Request ID;Backup\r\n"
-                + ";;;;;;;\r\n" + END + "; " + START + ";\"two\r\nlines; here\";2,5 Gbps;b;a\u00A0;m1;Yes;\r\n;;;\r\n";
+        String text =
+                "\uFEFFsep=;\r\n\"Round 28\", final;;\r\n\r\nEND ;Start;Notes;Gbps;Destination;Source;Request ID;Backup\r\n"
+                        + ";;;;;;;\r\n" + END + "; " + START
+                        + ";\"two\r\nlines; here\";2,5 Gbps;b;a\u00A0;m1;Yes;\r\n;;;\r\n";
 
         assertThat(parseRows(text.getBytes(UTF_8), null))
                 .containsExactly(new ScheduleRow(6, "m1", "a", "b", 2500, START, END, true));
@@ -56,13 +58,17 @@ class ScheduleParserTest {
             ; | 1,485 | 2.5 |   |
             """)
     void acceptsThreeDecimalsOnlyAfterTheDecimalSeparator(
-            char delimiter, String gbps, String otherGbps, Character decimalSeparator, Long expectedMbps) throws IOException {
+            char delimiter, String gbps, String otherGbps, Character decimalSeparator, Long expectedMbps)
+            throws IOException {
         String text = (HEADER + "m1,a,b,\"%s\"," + TIMES + "\nm2,a,b,\"%s\"," + TIMES).replace(',', delimiter);
 
         List<ScheduleRow> rows = parseRows(text.formatted(gbps, otherGbps).getBytes(UTF_8), decimalSeparator);
 
         if (expectedMbps == null) {
-            assertThat(errors.listMessages()).singleElement().asString().startsWith("row 2: gbps '" + gbps + "' is ambiguous");
+            assertThat(errors.listMessages())
+                    .singleElement()
+                    .asString()
+                    .startsWith("row 2: gbps '" + gbps + "' is ambiguous");
         } else {
             assertThat(rows.getFirst().mbps()).isEqualTo(expectedMbps);
         }
@@ -110,7 +116,8 @@ class ScheduleParserTest {
     }
 
     private List<ScheduleRow> parseRows(byte[] content, Character decimalSeparator) throws IOException {
-        CsvTable table = CsvTable.read(Files.write(directory.resolve("s.csv"), content), ScheduleParser.REQUIRED_COLUMNS);
+        CsvTable table =
+                CsvTable.read(Files.write(directory.resolve("s.csv"), content), ScheduleParser.REQUIRED_COLUMNS);
         return new ScheduleParser(table, new TimeParser(null, null), decimalSeparator, errors).parseRows();
     }
 }
