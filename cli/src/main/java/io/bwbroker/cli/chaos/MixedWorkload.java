@@ -120,7 +120,11 @@ final class MixedWorkload implements Supplier<Call> {
                 .toList();
     }
 
-    /** Returns the share of the new feeds whose answer took longer than {@value #STALL_THRESHOLD_MS} ms. */
+    synchronized boolean hasOpenFeedSentBefore(Instant time) {
+return openFeeds.values().stream().anyMatch(time::isAfter);
+}
+
+/** Returns the share of the new feeds whose answer took longer than {@value #STALL_THRESHOLD_MS} ms. */
     synchronized double computeStalledPercent() {
         return 100.0 * stalledCount / Math.max(decidedFeeds.size(), 1);
     }

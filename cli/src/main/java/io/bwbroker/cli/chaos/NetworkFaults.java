@@ -23,7 +23,7 @@ final class NetworkFaults {
                 .filter(node -> !leaders.contains(node))
                 .toList();
         run.faults.partitionNodes(leaders, others);
-        Thread.sleep(ProcessFaults.FAULT_DURATION);
+        run.awaitServiceDuringFault(ProcessFaults.FAULT_DURATION);
         for (Node leader : leaders) {
             run.require(!run.faults.isLeader(leader), "isolated node " + leader.id() + " is still a ready leader");
         }

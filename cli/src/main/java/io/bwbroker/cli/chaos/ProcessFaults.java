@@ -64,14 +64,14 @@ final class ProcessFaults {
 
     static void killLeaders(ScenarioRun run) throws IOException, InterruptedException {
         run.faults.killNodes(run.faults.awaitLeaders(selectBusiestDomains(run, run.startLoad())));
-        Thread.sleep(FAULT_DURATION);
+        run.awaitServiceDuringFault(FAULT_DURATION);
         run.healFaults();
         run.finishLoadWithoutRefusals();
     }
 
     static void pauseLeaders(ScenarioRun run) throws IOException, InterruptedException {
         run.faults.pauseNodes(run.faults.awaitLeaders(selectBusiestDomains(run, run.startLoad())));
-        Thread.sleep(FAULT_DURATION);
+        run.awaitServiceDuringFault(FAULT_DURATION);
         run.healFaults();
         run.finishLoadWithoutRefusals();
     }

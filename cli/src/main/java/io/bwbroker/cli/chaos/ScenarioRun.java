@@ -16,6 +16,7 @@ import io.bwbroker.client.OperatorClient.Hold;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -132,7 +133,15 @@ final class ScenarioRun implements AutoCloseable {
         return report;
     }
 
-    /** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
+    /** Lets a fault last {@code duration}, and requires that the feeds sent meanwhile do not wait for its end. */
+void awaitServiceDuringFault(Duration duration) throws InterruptedException {
+MixedWorkload workload = Objects.requireNonNull(load).workload();
+Thread.sleep(duration);
+Instant now = Instant.now();
+Polling.waitUntil("the feeds sent during the fault are answered", () -> !workload.hasOpenFeedSentBefore(now));
+}
+
+/** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
     void finishLoadWithoutRefusals() throws InterruptedException {
         Map<String, Long> refusals = finishLoad().refusals();
         require(
