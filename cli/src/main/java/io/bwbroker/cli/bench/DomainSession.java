@@ -1,6 +1,7 @@
 package io.bwbroker.cli.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bwbroker.client.DomainEndpoint;
@@ -19,6 +20,7 @@ final class DomainSession {
     private static final int RESPONSE_TIMEOUT_MS = 7_000;
 
     private static final int MIN_RETRY_DELAY_MS = 20;
+private static final int MAX_OUTAGE_DELAY_MS = 500;
 
     final EventLoop eventLoop;
 
@@ -160,7 +162,9 @@ final class DomainSession {
         }
         NodeConnection connection = selectNode();
         if (connection == null) {
-            repeatCall(openCall, MIN_RETRY_DELAY_MS);
+            // The delay grows with the outage, so that the waiting calls do not occupy the event loop.
+long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - openCall.startNanos);
+repeatCall(openCall, Math.clamp(waitedMs / 10, MIN_RETRY_DELAY_MS, MAX_OUTAGE_DELAY_MS));
         } else {
             sendExchange(openCall, connection);
         }
