@@ -20,7 +20,7 @@ final class DomainSession {
     private static final int RESPONSE_TIMEOUT_MS = 7_000;
 
     private static final int MIN_RETRY_DELAY_MS = 20;
-private static final int MAX_OUTAGE_DELAY_MS = 500;
+    private static final int MAX_OUTAGE_DELAY_MS = 500;
 
     final EventLoop eventLoop;
 
@@ -40,6 +40,10 @@ private static final int MAX_OUTAGE_DELAY_MS = 500;
         OpenCall(Call call, Consumer<Answer> callback) {
             this.call = call;
             this.callback = callback;
+        }
+
+        long getAgeMs() {
+            return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         }
     }
 
@@ -139,7 +143,7 @@ private static final int MAX_OUTAGE_DELAY_MS = 500;
 
     private void repeatCall(OpenCall openCall, long delayMs) {
         long nowNanos = System.nanoTime();
-        if (openCall.abandoned || nowNanos - openCall.startNanos > MILLISECONDS.toNanos(policy.deadlineMs())) {
+        if (openCall.abandoned || openCall.getAgeMs() > policy.deadlineMs()) {
             int status = openCall.abandoned ? Answer.ABANDONED : Answer.TIMED_OUT;
             Answer answer = new Answer(openCall.call, status, new byte[0], openCall.startNanos, nowNanos);
             observer.recordAnswer(answer);
@@ -163,8 +167,7 @@ private static final int MAX_OUTAGE_DELAY_MS = 500;
         NodeConnection connection = selectNode();
         if (connection == null) {
             // The delay grows with the outage, so that the waiting calls do not occupy the event loop.
-long waitedMs = NANOSECONDS.toMillis(System.nanoTime() - openCall.startNanos);
-repeatCall(openCall, Math.clamp(waitedMs / 10, MIN_RETRY_DELAY_MS, MAX_OUTAGE_DELAY_MS));
+            repeatCall(openCall, Math.clamp(openCall.getAgeMs() / 10, MIN_RETRY_DELAY_MS, MAX_OUTAGE_DELAY_MS));
         } else {
             sendExchange(openCall, connection);
         }
@@ -191,8 +194,11 @@ repeatCall(openCall, Math.clamp(waitedMs / 10, MIN_RETRY_DELAY_MS, MAX_OUTAGE_DE
             timeoutMs = random.nextInt(policy.minTimeoutMs() + 1);
         } else if (cancelOnTimeout) {
             timeoutMs = random.nextInt(policy.minTimeoutMs(), policy.maxTimeoutMs() + 1);
+        } else if (isLeaderUsable()) {
+            timeoutMs = RESPONSE_TIMEOUT_MS;
         } else {
-            timeoutMs = isLeaderUsable() ? RESPONSE_TIMEOUT_MS : policy.silenceTimeoutMs();
+            // A follower may forward the call to a silent leader. The timeout grows, so that resends do not pile up.
+            timeoutMs = Math.max(policy.silenceTimeoutMs(), (int) Math.min(openCall.getAgeMs(), RESPONSE_TIMEOUT_MS));
         }
         long nowNanos = System.nanoTime();
         openCall.awaitedExchangeCount++;

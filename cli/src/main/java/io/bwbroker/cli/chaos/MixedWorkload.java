@@ -121,10 +121,10 @@ final class MixedWorkload implements Supplier<Call> {
     }
 
     synchronized boolean hasOpenFeedSentBefore(Instant time) {
-return openFeeds.values().stream().anyMatch(time::isAfter);
-}
+        return openFeeds.values().stream().anyMatch(time::isAfter);
+    }
 
-/** Returns the share of the new feeds whose answer took longer than {@value #STALL_THRESHOLD_MS} ms. */
+    /** Returns the share of the new feeds whose answer took longer than {@value #STALL_THRESHOLD_MS} ms. */
     synchronized double computeStalledPercent() {
         return 100.0 * stalledCount / Math.max(decidedFeeds.size(), 1);
     }

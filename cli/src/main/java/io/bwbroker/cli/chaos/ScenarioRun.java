@@ -34,7 +34,9 @@ final class ScenarioRun implements AutoCloseable {
     static final RetryPolicy RETRY_POLICY = new RetryPolicy(false, true, 5_000, 300, 0, 0, 0, 0, 180_000);
 
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration WARM_UP_TIME = Duration.ofSeconds(3);
+    /** Long enough for new leaders to open their standby connections to the neighbours. */
+    private static final Duration WARM_UP_TIME = Duration.ofSeconds(5);
+
     private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(2);
     private static final int MIN_PROFILE_SIZE = 100;
 
@@ -134,14 +136,14 @@ final class ScenarioRun implements AutoCloseable {
     }
 
     /** Lets a fault last {@code duration}, and requires that the feeds sent meanwhile do not wait for its end. */
-void awaitServiceDuringFault(Duration duration) throws InterruptedException {
-MixedWorkload workload = Objects.requireNonNull(load).workload();
-Thread.sleep(duration);
-Instant now = Instant.now();
-Polling.waitUntil("the feeds sent during the fault are answered", () -> !workload.hasOpenFeedSentBefore(now));
-}
+    void awaitServiceDuringFault(Duration duration) throws InterruptedException {
+        MixedWorkload workload = Objects.requireNonNull(load).workload();
+        Thread.sleep(duration);
+        Instant now = Instant.now();
+        Polling.waitUntil("the feeds sent during the fault are answered", () -> !workload.hasOpenFeedSentBefore(now));
+    }
 
-/** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
+    /** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
     void finishLoadWithoutRefusals() throws InterruptedException {
         Map<String, Long> refusals = finishLoad().refusals();
         require(
