@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PolledValue<T> {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
 
     private final Supplier<T> call;
     private final Duration timeout;
@@ -24,7 +25,7 @@ final class PolledValue<T> {
 
     /**
      * @param timeout a call that runs longer counts as failed until it returns
-     * @param idleFactor the pause after a successful call is at least this many times its duration
+     * @param idleFactor the pause after a successful call is this many times its duration, from a second to a minute
      */
     PolledValue(Supplier<T> call, Duration timeout, int idleFactor) {
         this.call = call;
@@ -66,7 +67,7 @@ final class PolledValue<T> {
         value = result;
         attempted = true;
         running = false;
-        dueNanos =
-                nowNanos + Math.max(MIN_INTERVAL.toNanos(), result == null ? 0 : idleFactor * (nowNanos - startNanos));
+        long pauseNanos = result == null ? 0 : idleFactor * (nowNanos - startNanos);
+        dueNanos = nowNanos + Math.clamp(pauseNanos, MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos());
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ReservationIndex {
     static final int PAGE_SIZE = 50;
 
-    /** An origin spends at most a twentieth of its time on the console's listings. */
+    /** An origin that takes longer to list is listed less often. */
     private static final int RELOAD_IDLE_FACTOR = 20;
 
     private static final Duration RELOAD_TIMEOUT = Duration.ofMinutes(10);

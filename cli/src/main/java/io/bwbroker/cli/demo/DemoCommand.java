@@ -1,6 +1,9 @@
 package io.bwbroker.cli.demo;
 
+import io.bwbroker.cli.Connection;
 import io.bwbroker.cli.cluster.TemporaryCluster;
+import io.bwbroker.cli.console.ConsoleCommand;
+import io.bwbroker.cli.console.ConsoleOptions;
 import io.bwbroker.cli.topology.Federation;
 import io.bwbroker.cli.topology.Preset;
 import java.io.IOException;
@@ -8,12 +11,16 @@ import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
         description = "Starts a small federation, runs a kickoff with a leader crash, audits it and stops.")
 public final class DemoCommand implements Callable<Integer> {
+    @Option(names = "--console", description = "Stay up afterwards, with the web console open.")
+    private boolean consoleEnabled;
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -32,6 +39,11 @@ public final class DemoCommand implements Callable<Integer> {
             if (!isSuccess) {
                 cluster.keepFiles();
                 output.println("\nThe demo failed. The logs and data are in " + cluster.getDirectory());
+            } else if (consoleEnabled) {
+                cluster.getCluster().startAll();
+                output.println(
+                        "\nThe federation stays up. Other commands reach it with --dir " + cluster.getDirectory());
+                ConsoleCommand.serveConsole(new Connection(cluster.getDirectory(), null), new ConsoleOptions(), output);
             }
         }
         if (isSuccess) {

@@ -1,0 +1,43 @@
+# Web console
+
+## Problem
+
+A viewer wants one picture of 60 domains that share no state, and must see no more than their credentials allow.
+
+## Where it runs
+
+| Option | Consequence |
+| --- | --- |
+| Each node serves the page, and the browser calls the brokers | The browser must trust 60 private CAs and hold 60 tokens, and every node needs CORS and the page's code. |
+| A shared console service | It would hold every carrier's token. |
+| **A local process with the viewer's own tokens** | The brokers enforce access as for any client, and no token reaches the browser. |
+
+Only the last was built. Other users and web pages can reach a loopback port, so it needs a session. The link carries a
+one-time key, since it appears in a command line. The session token is sent in a header, because cookies ignore ports.
+
+## The list
+
+Origins list by cursor and have neither text search nor a change feed. Merging their pages on demand could not search, and
+sending everything to the browser would mean tens of megabytes. So the console process keeps an index and returns 50 rows.
+It lists each origin again after 20 times the duration of the last listing. That was unbounded at first: a load of 18 s on
+an overloaded machine could have left the list stale for 6 minutes, so the pause is now at most one minute. The cost grows
+with a customer's whole history; a change feed in the API would remove it.
+
+Measured in headless Chromium against 60 domains and 240 nodes, on a shared 32-core machine, with a benchmark running:
+
+| Reservations | Load average | Page opened to index complete | Four searches, typing to response |
+| --- | --- | --- | --- |
+| 76,403 | 200 to 427 | 18.3 s | 142 to 320 ms |
+| 90,000 | about 100 | 4.8 s | 137 to 646 ms |
+
+The console process had about 1 GiB resident in both runs, with the JVM's default heap limit. Its effect on the brokers'
+p99 was not measured.
+
+## The map
+
+The directory has no coordinates. Stress majorization over hop counts is deterministic and puts transit carriers in the
+middle; a second pass separates overlapping circles. Screenshots led to these changes:
+
+- With 400 links, those under 25% are drawn thin and faint, so that the busy ones stand out.
+- A selected path seemed to cross carriers that it only passed under, so unrelated carriers are dimmed.
+- A calendar scaled to capacity showed 1% load as an empty chart, so the axis now halves until the load is visible.
