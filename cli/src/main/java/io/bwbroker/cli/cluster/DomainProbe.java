@@ -1,6 +1,5 @@
 package io.bwbroker.cli.cluster;
 
-import com.google.common.util.concurrent.Futures;
 import io.bwbroker.cli.Connection;
 import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
@@ -55,7 +54,7 @@ final class DomainProbe implements AutoCloseable {
                             .filter(status -> status.ready() && status.role().equals("leader"))
                             .map(_ -> node)));
             for (int remaining = domain.nodes().size(); remaining > 0; remaining--) {
-                Optional<Node> leader = Futures.getUnchecked(answers.take());
+                Optional<Node> leader = answers.take().resultNow();
                 if (leader.isPresent()) {
                     return leader;
                 }

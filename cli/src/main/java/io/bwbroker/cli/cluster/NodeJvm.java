@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 /** Every JVM setting of a node. journal/jvm-settings.md has the measurements behind them. */
 public final class NodeJvm {
     static final String MAIN_CLASS = "io.bwbroker.node.NodeMain";
-    /** The resident memory to budget for one node on a shared machine. */
-    static final long EXPECTED_RESIDENT_BYTES = 90L << 20;
+    /** The proportional set size of one node of a loaded federation on a shared machine. */
+    static final long EXPECTED_RESIDENT_BYTES = 80L << 20;
 
     /** Optional settings: fewer malloc arenas, and no shell that RocksDB would start to detect the C library. */
     static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2", "ROCKSDB_MUSL_LIBC", "false");

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -41,7 +42,8 @@ final class Demo {
     private static final Duration FEED_DURATION = Duration.ofHours(3);
     private static final Duration KICKOFF_DURATION = Duration.ofSeconds(6);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(60);
-    private static final int SETUPS_PER_S_AND_CORE = 50;
+    private static final int SETUPS_PER_S_AND_CORE = 25;
+    private static final int WARM_UP_CONCURRENCY = 25;
     private static final int MAX_SETUPS_PER_S = 1_000;
 
     private final Federation federation;
@@ -110,13 +112,13 @@ final class Demo {
                 + " s, while the leader of the transit carrier " + CRASHED_DOMAIN + " crashes.");
         try (Benchmark benchmark = new Benchmark(connection, RetryPolicy.DEFAULT, historyFile, _ -> {});
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            benchmark.runPreload(FeedGenerator.Options.createDefault(1), ratePerS, SETUPS_PER_S_AND_CORE);
+            benchmark.runPreload(FeedGenerator.Options.createDefault(1), ratePerS, WARM_UP_CONCURRENCY);
             Future<LoadReport> burst = executor.submit(() -> benchmark
                     .runBurst(FeedGenerator.Options.createDefault(2), ratePerS, KICKOFF_DURATION)
                     .load());
             Thread.sleep(KICKOFF_DURATION.dividedBy(2));
             crashLeader();
-            LoadReport load = Futures.getUnchecked(burst);
+            LoadReport load = Objects.requireNonNull(Futures.getUnchecked(burst));
             printLine(
                     "%d requests: %d confirmed, %d refused, %d without an answer.",
                     load.sentCount(), load.confirmedCount(), load.refusedCount(), load.countErrors());

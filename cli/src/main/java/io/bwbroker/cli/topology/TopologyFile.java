@@ -1,12 +1,8 @@
 package io.bwbroker.cli.topology;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -14,7 +10,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import io.bwbroker.cli.CommandException;
+import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.node.config.ConfigException;
+import io.bwbroker.node.config.JsonReader;
 import io.bwbroker.node.config.ProtoJson;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,33 +57,20 @@ public final class TopologyFile {
 
     /** The extension of {@code fileName} selects the syntax; without a known one, text that starts with a brace is JSON. */
     public static Federation parse(String fileName, String text) {
-        String content = text.startsWith("\uFEFF") ? text.substring(1) : text;
-        if (content.isBlank()) {
-            throw new CommandException(fileName + ": the file is empty");
-        }
         String lowerCaseName = fileName.toLowerCase(Locale.ROOT);
         boolean isYaml = lowerCaseName.endsWith(".yaml")
                 || lowerCaseName.endsWith(".yml")
-                || !(lowerCaseName.endsWith(".json") || content.stripLeading().startsWith("{"));
+                || !(lowerCaseName.endsWith(".json")
+                        || text.replace("\uFEFF", "").stripLeading().startsWith("{"));
         JsonFactory factory = isYaml ? createYamlFactory() : new JsonFactory();
         factory.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
                 .setStreamReadConstraints(StreamReadConstraints.builder()
                         .maxNestingDepth(MAX_NESTING_DEPTH)
                         .build());
         try {
-            JsonNode root = new ObjectMapper(factory)
-                    .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readTree(content);
-            return FederationParser.parseFederation(new Entry(fileName, "", root));
-        } catch (JsonProcessingException failure) {
-            JsonLocation location = failure.getLocation();
-            String position = location == null
-                    ? ""
-                    : "line " + location.getLineNr() + ", column " + location.getColumnNr() + ": ";
-            throw new CommandException(
-                    fileName + ": " + position + "invalid " + (isYaml ? "YAML: " : "JSON: ")
-                            + failure.getOriginalMessage().strip(),
-                    failure);
+            return FederationParser.parseFederation(JsonReader.parse(factory, text));
+        } catch (InvalidInputException failure) {
+            throw new CommandException(fileName + ": " + failure.getMessage(), failure);
         }
     }
 

@@ -62,24 +62,24 @@ class TopologyFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             id: d03             | id: d01               | domains[2] (d01)                | duplicate ID d01
             id: d03             | id: ../d03            | domains[2].id                   | start with a letter or digit
-            id: d03             | id: 3                 | domains[2] (3).id               | must be a string
+            id: d03             | id: 3                 | domains[2].id                   | must be a string
             id: stadium-001     | id: l001              | sites[0] (l001)                 | already used by links[0]
             {id: jelvane}       | {id: a}, {id: a}      | customers[1] (a)                | duplicate ID a
             domain: d01         | domain: d09           | sites[0] (stadium-001).domain   | unknown domain d09
             b: d02              | b: d09                | links[0] (l001).b               | unknown domain d09
             b: d02              | b: d01                | links[0] (l001)                 | must be different domains
             owner: d01          | owner: d03            | links[0] (l001).owner           | must be an end of the link
-            owner: d01,         | ''                    | links[0] (l001)                 | "owner" is required
+            owner: d01,         | ''                    | links[0] (l001).owner           | is required
             400000              | -1                    | links[0] (l001).capacity_mbps   | but is -1
-            400000              | 1.5                   | links[0] (l001).capacity_mbps   | but is 1.5
+            400000              | 1.5                   | links[0] (l001).capacity_mbps   | must be an integer
             400000              | '"400000"'            | links[0] (l001).capacity_mbps   | must be an integer
-            400000              | 99999999999999999999  | links[0] (l001).capacity_mbps   | must be an integer
-            one_way: true       | oneway: true          | links[0] (l001)                 | unknown field "oneway"
+            400000              | 99999999999999999999  | links[0] (l001).capacity_mbps   | must be from 0
+            one_way: true       | oneway: true          | links[0] (l001).oneway          | is not a known field
             nodes: 3            | nodes: 0              | domains[0] (d01).nodes          | from 1 to 7
             nodes: 7            | nodes: 8              | domains[2] (d03).nodes          | from 1 to 7
             nodes: 1,           | nodes: 1, nodes: 2,   | line 8                          | Duplicate field
             fee_micros: 5       | fee_micros: -5        | domains[0] (d01)                | pricing.setup_fee_micros
-            setup_fee_micros: 5,| ''                    | domains[0] (d01).pricing        | "setup_fee_micros" is required
+            setup_fee_micros: 5,| ''                    | domains[0] (d01).pricing        | setup_fee_micros: is required
             max_request_mbps    | max_mbps              | domains[0] (d01)                | admission.max_mbps
             [d02]               | [d09]                 | admission.denied_origins[0]     | unknown domain d09
             neighbour: d01      | neighbour: d09        | pricing.rates[0].neighbour      | unknown domain d09
@@ -97,16 +97,16 @@ class TopologyFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            t.json | ' '                  | the file is empty
-            t.json | {"domains": [        | invalid JSON
-            t.json | {} {}                | invalid JSON
+            t.json | ' '                  | is empty
+            t.json | {"domains": [        | not valid JSON
+            t.json | {} {}                | content after
             t.json | {"a": 1, "a": 2}     | Duplicate field
             t.json | [[[[[[[[[[[[[[[[[[[[ | nesting depth
             t.json | []                   | must be an object
             t.json | {"domains": []}      | at least one domain
-            t.yaml | '# only a comment'   | must be an object
-            t.yaml | 'a: [b'              | invalid YAML
-            t.yaml | 'a: &x [*x]'         | invalid YAML
+            t.yaml | '# only a comment'   | is empty
+            t.yaml | 'a: [b'              | not valid YAML
+            t.yaml | 'a: &x [*x]'         | not valid YAML
             t.yaml | [[[[[[[[[[[[[[[[[[[[]]]]]]]]]]]]]]]]]]]] | nesting depth
             """)
     void rejectsAMalformedDocument(String fileName, String text, String cause) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A JSON value with its path in the document. Accessors convert nothing, and throw {@link InvalidInputException} with
  * that path. It needs only Jackson's streaming parser, so a node loads no data binding at start-up.
  */
-record JsonReader(String path, @Nullable Object value) {
+public record JsonReader(String path, @Nullable Object value) {
     static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .streamReadConstraints(
@@ -30,7 +30,12 @@ record JsonReader(String path, @Nullable Object value) {
             .build();
 
     static JsonReader parse(String json) {
-        try (JsonParser parser = FACTORY.createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
+        return parse(FACTORY, json);
+    }
+
+    /** {@code factory} selects the syntax, such as YAML, and its limits. */
+    public static JsonReader parse(JsonFactory factory, String json) {
+        try (JsonParser parser = factory.createParser(json.startsWith("\uFEFF") ? json.substring(1) : json)) {
             if (parser.nextToken() == null) {
                 throw new InvalidInputException("document", "is empty");
             }
@@ -43,7 +48,8 @@ record JsonReader(String path, @Nullable Object value) {
             JsonLocation location = e.getLocation();
             String position =
                     location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-            throw new InvalidInputException("document", "is not valid JSON" + position + ": " + e.getOriginalMessage());
+            throw new InvalidInputException(
+                    "document", "is not valid " + factory.getFormatName() + position + ": " + e.getOriginalMessage());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -76,17 +82,17 @@ record JsonReader(String path, @Nullable Object value) {
     }
 
     /** Returns false for an absent field and for {@code null}. */
-    boolean isPresent() {
+    public boolean isPresent() {
         return value != null;
     }
 
-    JsonReader getField(String name) {
+    public JsonReader getField(String name) {
         return new JsonReader(
                 path.isEmpty() ? name : path + "." + name,
                 getValue(Map.class, "an object").get(name));
     }
 
-    void rejectUnknownFields(List<String> knownNames) {
+    public void rejectUnknownFields(List<String> knownNames) {
         Set<?> names = getValue(Map.class, "an object").keySet();
         for (Object name : names) {
             if (!knownNames.contains(name.toString())) {
@@ -96,7 +102,7 @@ record JsonReader(String path, @Nullable Object value) {
         }
     }
 
-    List<JsonReader> getElements() {
+    public List<JsonReader> getElements() {
         List<JsonReader> elements = new ArrayList<>();
         for (Object element : getValue(List.class, "an array")) {
             elements.add(new JsonReader(path + "[" + elements.size() + "]", element));
@@ -104,11 +110,11 @@ record JsonReader(String path, @Nullable Object value) {
         return elements;
     }
 
-    String getString() {
+    public String getString() {
         return getValue(String.class, "a string");
     }
 
-    boolean getBoolean() {
+    public boolean getBoolean() {
         return getValue(Boolean.class, "true or false");
     }
 
@@ -117,7 +123,7 @@ record JsonReader(String path, @Nullable Object value) {
     }
 
     /** Both limits are inclusive. */
-    long getLong(long minimum, long maximum) {
+    public long getLong(long minimum, long maximum) {
         BigInteger number = getValue(BigInteger.class, "an integer");
         if (number.bitLength() >= Long.SIZE || number.longValue() < minimum || number.longValue() > maximum) {
             throw createError("must be from " + minimum + " to " + maximum + ", but is " + number);
@@ -125,7 +131,7 @@ record JsonReader(String path, @Nullable Object value) {
         return number.longValue();
     }
 
-    InvalidInputException createError(String problem) {
+    public InvalidInputException createError(String problem) {
         return new InvalidInputException(path.isEmpty() ? "document" : path, problem);
     }
 

@@ -50,7 +50,8 @@ public final class ProtoJson {
         return JsonWriter.print(true, generator -> writeMessage(generator, message));
     }
 
-    private static Message.Builder mergeMessage(JsonReader object, Message.Builder builder) {
+    /** As {@link #parse}, for a value inside a larger document. */
+    public static Message.Builder mergeMessage(JsonReader object, Message.Builder builder) {
         List<FieldDescriptor> fields = builder.getDescriptorForType().getFields();
         object.rejectUnknownFields(fields.stream().map(FieldDescriptor::getName).toList());
         for (FieldDescriptor field : fields) {
