@@ -1,0 +1,127 @@
+package io.bwbroker.simulation.benchmark;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.Outcomes;
+import io.bwbroker.simulation.federation.AbstractGroup;
+import io.bwbroker.simulation.federation.Conditions;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/** 400 requests of 2 to 8 Gbps that arrive within 20 ms and race for 20 Gbps on a ring of six domains. */
+record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicationRoundUs) {
+    enum Shape {
+        /** All six links are scarce. Each request names a path of two to four links, in either direction. */
+        RING,
+        /** As {@code RING}, but the origin routes, so a refused request tries the other direction. */
+        ROUTED_RING,
+        /** Only the link l0 is scarce, and every path crosses it, in either direction. */
+        ONE_LINK
+    }
+
+    /**
+     * @param falseRefusalCount refused requests that would fit on their last path after the race
+     * @param lastAnswerMs from the first arrival
+     */
+    record Result(double soldPercent, int falseRefusalCount, int timeoutCount, double lastAnswerMs) {}
+
+    private static final int DOMAIN_COUNT = 6;
+    private static final int RACER_COUNT = 400;
+    private static final long CAPACITY_MBPS = 20_000;
+    private static final long START_S = Scheduler.EPOCH_MS / 1000 + 3_600;
+    private static final long DURATION_S = 7_200;
+
+    Result run(long seed) {
+        FederationSpec spec = new FederationSpec();
+        for (int i = 0; i < DOMAIN_COUNT; i++) {
+            spec.addDomain("d" + i, 1);
+        }
+        int scarceLinkCount = shape == Shape.ONE_LINK ? 1 : DOMAIN_COUNT;
+        for (int i = 0; i < DOMAIN_COUNT; i++) {
+            long capacityMbps = i < scarceLinkCount ? CAPACITY_MBPS : 1_000 * CAPACITY_MBPS;
+            spec.addLink("l" + i, "d" + i, "d" + (i + 1) % DOMAIN_COUNT, capacityMbps);
+        }
+        Federation federation = new Federation(seed, spec, BrokerOptions.DEFAULT.withContentionPolicy(policy), true);
+        CheckedFederation checked = CheckedFederation.start(
+                federation, Conditions.createFaultless(hopDelayUs, replicationRoundUs), AbstractGroup::new, Set.of());
+        Scheduler scheduler = federation.getScheduler();
+        long startUs = scheduler.getTimeUs();
+        List<Call<Reservation>> calls = new ArrayList<>();
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        for (int i = 0; i < RACER_COUNT; i++) {
+            ReservationRequest request = createRequest(random);
+            String originId = request.getSource().substring(0, 2);
+            String requestId = "r" + i;
+            scheduler.schedule(
+                    random.nextInt(20_000),
+                    () -> calls.add(checked.client()
+                            .reserve(federation.getDomain(originId).getLeader(), requestId, request)));
+        }
+        checked.healAndCheckProgress();
+
+        int falseRefusalCount = 0;
+        int timeoutCount = 0;
+        long lastAnswerUs = 0;
+        for (Call<Reservation> call : calls) {
+            Reservation reservation = call.getValue();
+            verify(!Outcomes.isPending(reservation), "a racer is still pending: %s", reservation);
+            lastAnswerUs = Math.max(lastAnswerUs, call.getReplyTimeUs() - startUs);
+            if (reservation.hasRefusal()) {
+                boolean fits = reservation.getPathList().stream()
+                        .allMatch(linkId -> computeUnsoldMbps(checked, linkId) >= reservation.getMbps());
+                falseRefusalCount += fits ? 1 : 0;
+                timeoutCount += reservation.getRefusal().getReason() == Refusal.Reason.TIMEOUT ? 1 : 0;
+            }
+        }
+        long unsoldMbps = 0;
+        for (int i = 0; i < scarceLinkCount; i++) {
+            unsoldMbps += computeUnsoldMbps(checked, "l" + i);
+        }
+        double soldPercent = 100 - 100.0 * unsoldMbps / (scarceLinkCount * CAPACITY_MBPS);
+        return new Result(soldPercent, falseRefusalCount, timeoutCount, lastAnswerUs / 1000.0);
+    }
+
+    private ReservationRequest createRequest(Random random) {
+        int linkCount = random.nextInt(2, 5);
+        int firstIndex =
+                shape == Shape.ONE_LINK ? DOMAIN_COUNT - random.nextInt(linkCount) : random.nextInt(DOMAIN_COUNT);
+        List<String> links = new ArrayList<>();
+        for (int i = 0; i < linkCount; i++) {
+            links.add("l" + (firstIndex + i) % DOMAIN_COUNT);
+        }
+        List<String> ends = List.of("d" + firstIndex % DOMAIN_COUNT, "d" + (firstIndex + linkCount) % DOMAIN_COUNT);
+        if (random.nextBoolean()) {
+            links = links.reversed();
+            ends = ends.reversed();
+        }
+        ReservationRequest.Builder request = ReservationRequest.newBuilder()
+                .setSource(FederationSpec.getSource(ends.getFirst()))
+                .setDestination(FederationSpec.getDestination(ends.getLast()))
+                .setMbps(1_000L * random.nextInt(2, 9))
+                .setStartS(START_S)
+                .setDurationS(DURATION_S);
+        if (shape != Shape.ROUTED_RING) {
+            request.setPath(Path.newBuilder().addAllLinks(links));
+        }
+        return request.build();
+    }
+
+    private static long computeUnsoldMbps(CheckedFederation checked, String linkId) {
+        Link link = checked.federation().getSpec().getLink(linkId);
+        return checked.model().getDomain(link.getA()).computeUncommittedMbps(linkId, START_S, START_S + DURATION_S);
+    }
+}

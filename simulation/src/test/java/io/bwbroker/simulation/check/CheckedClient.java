@@ -1,0 +1,207 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.core.Reply;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Calls brokers, and checks each reply against the committed state and against all replies before the call. */
+public final class CheckedClient {
+    public static final String CUSTOMER = "jelvane";
+
+    /** 5 s for the outcome, 1 s for the barrier of the answer, and the period of the broker's timeout check. */
+    private static final long MAX_REPLY_DELAY_MS = 6_050;
+
+    private final Federation federation;
+    private final FederationModel model;
+    private final List<Call<?>> calls = new ArrayList<>();
+    /** The most advanced reservation that any reply has shown, by reservation ID. */
+    private final Map<String, Reservation> observations = new HashMap<>();
+
+    public CheckedClient(Federation federation, FederationModel model) {
+        this.federation = federation;
+        this.model = model;
+    }
+
+    public static String getReservationId(String originId, String requestId) {
+        return originId + '/' + CUSTOMER + '/' + requestId;
+    }
+
+    public Call<Reservation> reserve(SimulatedNode node, String requestId, ReservationRequest request) {
+        return callForReservation(
+                node,
+                "reserve",
+                requestId,
+                request,
+                callback -> node.getBroker().reserve(CUSTOMER, requestId, request, callback));
+    }
+
+    public Call<Reservation> getReservation(SimulatedNode node, String requestId) {
+        return callForReservation(
+                node,
+                "get",
+                requestId,
+                null,
+                callback -> node.getBroker().getReservation(CUSTOMER, requestId, callback));
+    }
+
+    public Call<Reservation> release(SimulatedNode node, String requestId) {
+        return callForReservation(
+                node, "release", requestId, null, callback -> node.getBroker().release(CUSTOMER, requestId, callback));
+    }
+
+    public Call<Reservation> quote(SimulatedNode node, ReservationRequest request) {
+        return startCall(node, "quote", callback -> node.getBroker().quote(CUSTOMER, request, callback), reply -> {
+            if (reply instanceof Reply.Success<Reservation>(Reservation quote)) {
+                verify(!Outcomes.isPending(quote), "a quote is pending: %s", quote);
+                RequestChecker.checkRoute(federation.getSpec(), request, quote, findCommitted(node));
+            }
+        });
+    }
+
+    public Call<DomainConfig> changeConfig(SimulatedNode node, ConfigChange change) {
+        return startCall(
+                node,
+                "changeConfig",
+                callback -> node.getBroker().changeConfig("operator", change, callback),
+                reply -> {
+                    if (reply instanceof Reply.Success<DomainConfig>(DomainConfig config)) {
+                        verify(getOrigin(node).hasCommitted(config), "%s replied before it committed %s", node, change);
+                    }
+                });
+    }
+
+    /** Reads the number of charges, which must lie between the committed counts at the call and at the reply. */
+    public Call<Long> readChargeCount(SimulatedNode node) {
+        long minCount = getOrigin(node).getChargeCount();
+        return startCall(
+                node,
+                "read",
+                callback -> node.getBroker().read(view -> view.getCounts().getChargeCount(), callback),
+                reply -> {
+                    if (reply instanceof Reply.Success<Long>(Long count)) {
+                        verify(
+                                count >= minCount && count <= getOrigin(node).getChargeCount(),
+                                "%s read chargeCount=%s, which is stale or uncommitted",
+                                node,
+                                count);
+                    }
+                });
+    }
+
+    /** Requires a reply to every call whose node has not crashed. */
+    public void checkAllAnswered() {
+        for (Call<?> call : calls) {
+            verify(
+                    call.isAnswered() || call.node.isStopped(),
+                    "%s never answered the call of timeMs=%s",
+                    call.node,
+                    call.startTimeMs);
+        }
+    }
+
+    private Call<Reservation> callForReservation(
+            SimulatedNode node,
+            String name,
+            String requestId,
+            ReservationRequest request,
+            Consumer<Consumer<Reply<Reservation>>> invocation) {
+        String id = getReservationId(node.getDomain().getId(), requestId);
+        Reservation earlier = observations.get(id);
+        return startCall(node, name + " " + requestId, invocation, reply -> {
+            Reservation committed = getOrigin(node).findReservation(id);
+            switch (reply) {
+                case Reply.Success<Reservation>(Reservation reservation) -> {
+                    verify(
+                            request == null || request.equals(reservation.getRequest()),
+                            "%s was answered with %s",
+                            request,
+                            reservation);
+                    verify(committed != null, "%s showed a reservation that is not committed: %s", node, reservation);
+                    checkObservation(node, earlier, reservation, committed);
+                    observations.merge(id, reservation, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+                }
+                case Reply.Failure<Reservation> failure -> {
+                    boolean valid = switch (failure.kind()) {
+                        case PARAMETER_MISMATCH ->
+                            committed != null && !committed.getRequest().equals(request);
+                        case NOT_FOUND, INVALID -> earlier == null;
+                        case CONFLICT -> earlier == null || (request == null && !Outcomes.isConfirmed(earlier));
+                        case NOT_ORIGIN -> false;
+                        case OVERLOADED, UNAVAILABLE, NOT_LEADER -> true;
+                    };
+                    verify(valid, "%s of %s got %s after a reply with %s", name, id, failure, earlier);
+                }
+            }
+        });
+    }
+
+    private void checkObservation(
+            SimulatedNode node, Reservation earlier, Reservation reservation, Reservation committed) {
+        // COMMITTING and UNDECIDED are both "pending" to a client.
+        if (earlier != null && !Outcomes.isPending(earlier)) {
+            Outcomes.checkSuccessor(earlier, reservation);
+        }
+        if (Outcomes.isPending(reservation)) {
+            return;
+        }
+        // The origin logs the end of a commit or release after it has answered, but the start before.
+        Phase leastPhase = switch (reservation.getPhase()) {
+            case CONFIRMED -> Phase.COMMITTING;
+            case RELEASED -> Phase.RELEASING;
+            default -> reservation.getPhase();
+        };
+        Outcomes.checkSuccessor(reservation.toBuilder().setPhase(leastPhase).build(), committed);
+        RequestChecker.checkRoute(federation.getSpec(), reservation.getRequest(), reservation, findCommitted(node));
+        if (model.isHonest(reservation)) {
+            LedgerChecker.checkOutcome(model, node.getDomain().getId(), reservation);
+        }
+    }
+
+    private <T> Call<T> startCall(
+            SimulatedNode node, String name, Consumer<Consumer<Reply<T>>> invocation, Consumer<Reply<T>> check) {
+        Call<T> call = new Call<>(node);
+        calls.add(call);
+        node.execute(() -> {
+            federation.trace("%s is called: %s", node, name);
+            call.startTimeMs = federation.getScheduler().getTimeMs();
+            invocation.accept(reply -> {
+                federation.trace("%s answers %s: %s", node, name, describeReply(reply));
+                verify(!call.isAnswered(), "%s answered %s twice", node, name);
+                call.reply = reply;
+                call.replyTimeUs = federation.getScheduler().getTimeUs();
+                long delayMs = call.replyTimeUs / 1000 - Math.max(call.startTimeMs, node.getResumeTimeMs());
+                verify(delayMs <= MAX_REPLY_DELAY_MS, "%s answered %s after delayMs=%s", node, name, delayMs);
+                federation.runCheck(() -> check.accept(reply));
+            });
+        });
+        return call;
+    }
+
+    private static Object describeReply(Reply<?> reply) {
+        return reply instanceof Reply.Success<?>(Object value)
+                ? (value instanceof Reservation reservation ? reservation.getPhase() : "success")
+                : reply;
+    }
+
+    private Function<String, Reservation> findCommitted(SimulatedNode node) {
+        return requestId -> getOrigin(node)
+                .findReservation(getReservationId(node.getDomain().getId(), requestId));
+    }
+
+    private DomainModel getOrigin(SimulatedNode node) {
+        return model.getDomain(node.getDomain().getId());
+    }
+}

@@ -1,0 +1,281 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Pricing;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.simulation.federation.CommittedLog.Write;
+import io.bwbroker.simulation.federation.Envelope;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One domain's committed rows in plain collections, with the invariants that concern this domain alone. It shares no
+ * arithmetic with the broker.
+ */
+public final class DomainModel {
+    private final String id;
+    private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
+    private final Map<ByteString, Allocation> allocations = new LinkedHashMap<>();
+    private final Map<ByteString, Segment> segments = new HashMap<>();
+    private final Map<String, Reservation> reservations = new LinkedHashMap<>();
+    private final Map<String, List<LedgerEntry>> charges = new LinkedHashMap<>();
+    private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
+    private final Set<String> admittedReservationIds = new HashSet<>();
+    private final Set<ByteString> heldAttempts = new HashSet<>();
+    private final Set<List<Object>> refusals = new HashSet<>();
+    private final List<DomainConfig> configs = new ArrayList<>();
+    private DomainConfig config = DomainConfig.getDefaultInstance();
+    /** A capacity may be lowered below the load of the past. */
+    private long capacityValidFromS;
+
+    private long decisionCount;
+
+    DomainModel(String id) {
+        this.id = id;
+    }
+
+    /** Writes arrive in the order of their records, so each check sees the state that the leader decided on. */
+    void apply(Write write, long pastEndS) {
+        ByteString key = write.key();
+        switch (write.value()) {
+            case null -> {
+                holds.remove(key);
+                allocations.remove(key);
+            }
+            case Hold hold -> addHold(key, hold);
+            case Allocation allocation -> {
+                allocations.put(key, allocation);
+                checkCapacity(allocation.getLinksList());
+            }
+            case Segment segment -> putSegment(key.substring(1), segment);
+            case Reservation reservation -> putReservation(reservation);
+            case LedgerEntry entry ->
+                (key.startsWith(Table.CHARGE.getFirstKey()) ? charges : credits)
+                        .computeIfAbsent(entry.getReservationId(), _ -> new ArrayList<>())
+                        .add(entry);
+            case Decision decision -> {
+                verify(decision.getSeq() == ++decisionCount, "%s skips a seq before %s", id, decision);
+                if (decision.getAdmitted()) {
+                    admittedReservationIds.add(decision.getReservationId());
+                }
+            }
+            case ConfigChangeEntry _ -> capacityValidFromS = pastEndS;
+            case DomainConfig newConfig -> {
+                config = newConfig;
+                configs.add(newConfig);
+                checkCapacity(config.getCapacitiesList().stream()
+                        .map(LinkCapacity::getId)
+                        .toList());
+            }
+            default -> {}
+        }
+    }
+
+    private void addHold(ByteString key, Hold hold) {
+        verify(
+                findHold(hold.getAttempt()) == null && !segments.containsKey(hold.getAttempt()),
+                "%s holds again for attempt=%s",
+                id,
+                hold.getDecision().getAttempt());
+        holds.put(key, hold);
+        heldAttempts.add(hold.getAttempt());
+        Allocation allocation = hold.getAllocation();
+        checkCapacity(allocation.getLinksList());
+
+        Pricing pricing = config.getTerms().getPricing();
+        long durationS = allocation.getEndS() - allocation.getStartS();
+        long expectedMicros = pricing.getSetupFeeMicros()
+                + BigInteger.valueOf(pricing.getMicrosPerGbpsHour())
+                        .multiply(BigInteger.valueOf(allocation.getMbps()))
+                        .multiply(BigInteger.valueOf(durationS))
+                        .add(BigInteger.valueOf(3_599_999))
+                        .divide(BigInteger.valueOf(3_600_000))
+                        .longValueExact();
+        verify(hold.getOffer().getPriceMicros() == expectedMicros, "expectedMicros=%s in %s", expectedMicros, hold);
+
+        String upstream = hold.getUpstreamDomain();
+        if (!upstream.isEmpty() && config.getTerms().getAdmission().hasMaxHoldsPerNeighbour()) {
+            long holdCount = holds.values().stream()
+                    .filter(other -> other.getUpstreamDomain().equals(upstream))
+                    .count();
+            verify(
+                    holdCount <= config.getTerms().getAdmission().getMaxHoldsPerNeighbour(),
+                    "holdCount=%s of %s exceeds its quota in %s",
+                    holdCount,
+                    upstream,
+                    id);
+        }
+    }
+
+    private void putSegment(ByteString attemptKey, Segment segment) {
+        Segment previous = segments.put(attemptKey, segment);
+        Attempt attempt = Envelope.parseAttempt(attemptKey);
+        verify(
+                previous == null || (previous.hasHold() && !previous.hasReleasedAtS() && segment.hasReleasedAtS()),
+                "%s replaces the tombstone %s with %s",
+                id,
+                previous,
+                segment);
+        if (segment.hasRefusal()) {
+            Refusal refusal = segment.getRefusal();
+            refusals.add(List.of(Envelope.getReservationId(attempt), refusal));
+            verify(
+                    refusal.getReason() != Refusal.Reason.CAPACITY
+                            || computeUncommittedMbps(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
+                                    < attempt.getMbps(),
+                    "%s refuses for capacity although committed reservations leave room for %s",
+                    id,
+                    attempt);
+        }
+    }
+
+    private void putReservation(Reservation reservation) {
+        Reservation previous =
+                reservations.put(id + '/' + reservation.getCustomer() + '/' + reservation.getRequestId(), reservation);
+        if (previous != null) {
+            Outcomes.checkSuccessor(previous, reservation);
+        }
+    }
+
+    private void checkCapacity(List<String> linkIds) {
+        for (String linkId : linkIds) {
+            List<Allocation> load = Stream.concat(
+                            allocations.values().stream(),
+                            holds.values().stream().map(Hold::getAllocation))
+                    .toList();
+            long freeMbps = computeRemainingMbps(linkId, load, capacityValidFromS, Long.MAX_VALUE);
+            verify(freeMbps >= 0, "%s has overbooked linkId=%s: freeMbps=%s", id, linkId, freeMbps);
+        }
+    }
+
+    /** Returns the least capacity that committed reservations leave on a link of this domain in the interval. */
+    public long computeUncommittedMbps(String linkId, long startS, long endS) {
+        return computeRemainingMbps(linkId, allocations.values(), startS, endS);
+    }
+
+    /** The remainder only falls where an allocation or a maintenance window starts, so it tries those instants. */
+    private long computeRemainingMbps(String linkId, Collection<Allocation> allLoad, long startS, long endS) {
+        List<Allocation> load = allLoad.stream()
+                .filter(allocation -> allocation.getLinksList().contains(linkId))
+                .toList();
+        List<MaintenanceWindow> windows = config.getMaintenanceWindowsList().stream()
+                .filter(window -> window.getLink().equals(linkId))
+                .toList();
+        Set<Long> instantsS = new HashSet<>(Set.of(startS));
+        load.forEach(allocation -> instantsS.add(allocation.getStartS()));
+        windows.forEach(window -> instantsS.add(window.getStartS()));
+        instantsS.removeIf(timeS -> timeS < startS || timeS >= endS);
+        long leastMbps = Long.MAX_VALUE;
+        for (long timeS : instantsS) {
+            long remainingMbps = getCapacityMbps(linkId);
+            for (MaintenanceWindow window : windows) {
+                if (window.getStartS() <= timeS && timeS < window.getEndS()) {
+                    remainingMbps = Math.min(remainingMbps, window.getCapacityMbps());
+                }
+            }
+            for (Allocation allocation : load) {
+                if (allocation.getStartS() <= timeS && timeS < allocation.getEndS()) {
+                    remainingMbps = Math.subtractExact(remainingMbps, allocation.getMbps());
+                }
+            }
+            leastMbps = Math.min(leastMbps, remainingMbps);
+        }
+        return leastMbps;
+    }
+
+    private long getCapacityMbps(String linkId) {
+        return config.getCapacitiesList().stream()
+                .filter(capacity -> capacity.getId().equals(linkId))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(id + " has booked linkId=" + linkId + " of another domain"))
+                .getCapacityMbps();
+    }
+
+    /** Returns null if there is none, as the other find methods do. */
+    public Hold findHold(ByteString attemptKey) {
+        return holds.values().stream()
+                .filter(hold -> hold.getAttempt().equals(attemptKey))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public Segment findSegment(ByteString attemptKey) {
+        return segments.get(attemptKey);
+    }
+
+    public Reservation findReservation(String reservationId) {
+        return reservations.get(reservationId);
+    }
+
+    public boolean hasCommitted(ByteString attemptKey) {
+        return segments.containsKey(attemptKey) && segments.get(attemptKey).hasHold();
+    }
+
+    boolean hasCommitted(DomainConfig expectedConfig) {
+        return configs.contains(expectedConfig);
+    }
+
+    public long getChargeCount() {
+        return charges.values().stream().mapToLong(List::size).sum();
+    }
+
+    boolean hasEverHeld(ByteString attemptKey) {
+        return heldAttempts.contains(attemptKey);
+    }
+
+    boolean hasAdmitted(String reservationId) {
+        return admittedReservationIds.contains(reservationId);
+    }
+
+    boolean hasRefused(String reservationId, Refusal refusal) {
+        return refusals.contains(List.of(reservationId, refusal));
+    }
+
+    public List<Hold> listHolds() {
+        return List.copyOf(holds.values());
+    }
+
+    public List<Allocation> listAllocations(String reservationId) {
+        return allocations.values().stream()
+                .filter(allocation -> allocation.getReservationId().equals(reservationId))
+                .toList();
+    }
+
+    public List<LedgerEntry> listCharges(String reservationId) {
+        return charges.getOrDefault(reservationId, List.of());
+    }
+
+    public List<LedgerEntry> listCredits(String reservationId) {
+        return credits.getOrDefault(reservationId, List.of());
+    }
+
+    public Map<String, Reservation> getReservations() {
+        return reservations;
+    }
+
+    public String getId() {
+        return id;
+    }
+}

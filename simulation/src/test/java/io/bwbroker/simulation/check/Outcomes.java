@@ -1,0 +1,37 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+
+/** How a reservation may change. */
+public final class Outcomes {
+    private Outcomes() {}
+
+    public static boolean isPending(Reservation reservation) {
+        return reservation.getPhase() == Phase.UNDECIDED || reservation.getPhase() == Phase.COMMITTING;
+    }
+
+    public static boolean isConfirmed(Reservation reservation) {
+        return !isPending(reservation) && reservation.getPhase() != Phase.REFUSED;
+    }
+
+    /** Requires that the phase only advances, and that nothing which was decided changes. */
+    static void checkSuccessor(Reservation earlier, Reservation later) {
+        boolean valid = earlier.getRequest().equals(later.getRequest())
+                && (earlier.getPhase() == Phase.UNDECIDED
+                        || (later.getPhaseValue() >= earlier.getPhaseValue()
+                                && (later.getPhase() == Phase.REFUSED) == (earlier.getPhase() == Phase.REFUSED)
+                                && extractOutcome(earlier).equals(extractOutcome(later))));
+        verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
+    }
+
+    /** Clears what a release changes. */
+    private static Reservation extractOutcome(Reservation reservation) {
+        Reservation.Builder outcome = reservation.toBuilder().clearPhase().clearReleasedAtS();
+        outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);
+        return outcome.build();
+    }
+}

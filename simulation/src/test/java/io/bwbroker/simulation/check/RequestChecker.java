@@ -1,0 +1,64 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Checks that a confirmed reservation is what its request asked for. */
+final class RequestChecker {
+    private RequestChecker() {}
+
+    /** {@code findReservation} returns the committed reservation of the same customer for a request ID. */
+    static void checkRoute(
+            FederationSpec spec,
+            ReservationRequest request,
+            Reservation result,
+            Function<String, Reservation> findReservation) {
+        if (!Outcomes.isConfirmed(result)) {
+            return;
+        }
+        List<String> domains = listDomains(result);
+        boolean valid = result.getSource().equals(FederationSpec.getSource(domains.getFirst()))
+                && result.getDestination().equals(FederationSpec.getDestination(domains.getLast()))
+                && Set.copyOf(domains).size() == result.getPathCount() + 1
+                && result.getEndS() - result.getStartS() == request.getDurationS();
+        for (int i = 0; valid && i < result.getPathCount(); i++) {
+            Link link = spec.getLink(result.getPath(i));
+            valid = Set.of(link.getA(), link.getB()).containsAll(domains.subList(i, i + 2));
+        }
+        if (request.hasExtendedRequestId()) {
+            Reservation extended = findReservation.apply(request.getExtendedRequestId());
+            valid &= extended.getPathList().equals(result.getPathList())
+                    && extended.getMbps() == result.getMbps()
+                    && extended.getEndS() == result.getStartS();
+        } else {
+            valid &= request.getMbps() == result.getMbps()
+                    && request.getDestination().equals(result.getDestination())
+                    && (!request.hasStartS() || request.getStartS() == result.getStartS())
+                    && (!request.hasPath() || request.getPath().getLinksList().equals(result.getPathList()));
+        }
+        if (request.hasDiverseFrom()) {
+            Reservation other = findReservation.apply(request.getDiverseFrom());
+            valid &= Collections.disjoint(other.getPathList(), result.getPathList())
+                    && Collections.disjoint(listTransitDomains(other), listTransitDomains(result));
+        }
+        verify(valid, "the request\n%s\ngot\n%s", request, result);
+    }
+
+    private static List<String> listDomains(Reservation reservation) {
+        return reservation.getHopsList().stream().map(Hop::getDomain).toList();
+    }
+
+    private static List<String> listTransitDomains(Reservation reservation) {
+        List<String> domains = listDomains(reservation);
+        return domains.size() < 3 ? List.of() : domains.subList(1, domains.size() - 1);
+    }
+}

@@ -1,0 +1,62 @@
+package io.bwbroker.simulation.federation;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.store.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The entries that any node of one domain has applied, with their effects. It checks that all replicas agree. */
+public final class CommittedLog {
+    /** {@code value} is null for a deletion. */
+    public record Write(ByteString key, MessageLite value) {}
+
+    private record Entry(byte[] content, List<Write> writes) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final Consumer<List<Write>> listener;
+
+    /** {@code listener} receives the writes of each entry once, when the first node has applied it. */
+    CommittedLog(Consumer<List<Write>> listener) {
+        this.listener = listener;
+    }
+
+    public int getSize() {
+        return entries.size();
+    }
+
+    void recordApplication(SimulatedNode node, int index, byte[] content, List<Write> writes) {
+        if (index == entries.size()) {
+            entries.add(new Entry(content, writes));
+            listener.accept(writes);
+            return;
+        }
+        Entry expected = entries.get(index);
+        verify(Arrays.equals(content, expected.content()), "%s applied a different entry at index=%s", node, index);
+        verify(
+                writes.equals(expected.writes()),
+                "%s wrote %s for index=%s, but another replica wrote %s",
+                node,
+                writes,
+                index,
+                expected.writes());
+    }
+
+    /** Writes the effects of the entries in {@code [fromIndex, toIndex)} to {@code store}. */
+    void copyWrites(int fromIndex, int toIndex, KeyValueStore store) {
+        for (Entry entry : entries.subList(fromIndex, toIndex)) {
+            for (Write write : entry.writes()) {
+                if (write.value() == null) {
+                    store.delete(write.key());
+                } else {
+                    store.put(write.key(), write.value());
+                }
+            }
+        }
+        ObservedStore.writeAppliedCount(store, toIndex);
+    }
+}

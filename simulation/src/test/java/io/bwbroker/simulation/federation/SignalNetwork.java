@@ -1,0 +1,137 @@
+package io.bwbroker.simulation.federation;
+
+import io.bwbroker.proto.Signal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The sessions and signals between leaders. A signal reaches any node of its destination that believes that it leads,
+ * and session events lag behind their causes.
+ */
+public final class SignalNetwork {
+    private record Direction(String from, String to) {}
+
+    /** A long delay is a fault, so such signals stop arriving this long after the federation is healed. */
+    private static final long LATE_ARRIVAL_PERIOD_US = 3_000_000;
+
+    private final Federation federation;
+    private final Scheduler scheduler;
+    private final Set<Direction> cuts = new HashSet<>();
+    private Predicate<Envelope> interceptor = envelope -> false;
+    private boolean sessionUpdateScheduled;
+    private long lastLateArrivalUs = Long.MAX_VALUE;
+
+    SignalNetwork(Federation federation) {
+        this.federation = federation;
+        this.scheduler = federation.getScheduler();
+    }
+
+    /** {@code newInterceptor} sees each signal that is sent, and returns true to drop it. */
+    public void setInterceptor(Predicate<Envelope> newInterceptor) {
+        interceptor = newInterceptor;
+    }
+
+    public void setCut(String from, String to, boolean cut) {
+        if (cut ? cuts.add(new Direction(from, to)) : cuts.remove(new Direction(from, to))) {
+            federation.trace("%s -> %s cut=%s", from, to, cut);
+            scheduleSessionUpdate();
+        }
+    }
+
+    void heal() {
+        cuts.clear();
+        lastLateArrivalUs = Math.min(lastLateArrivalUs, scheduler.getTimeUs() + LATE_ARRIVAL_PERIOD_US);
+        scheduleSessionUpdate();
+    }
+
+    void sendSignal(SimulatedNode sender, String to, Signal signal) {
+        Envelope envelope = new Envelope(sender.getDomain().getId(), to, signal);
+        federation.trace("%s sends %s", sender, envelope);
+        scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
+        federation.runCheck(() -> federation.getObserver().onSignalSent(envelope));
+        Conditions conditions = federation.getConditions();
+        if (interceptor.test(envelope) || !sender.sessions.containsKey(to) || isCut(envelope.from(), to)) {
+            return;
+        }
+        do {
+            boolean late = scheduler.drawBoolean(conditions.longDelayProbability());
+            long delayUs = late
+                    ? scheduler.drawDurationUs(10_000, 10_000_000)
+                    : conditions.addJitter(conditions.hopDelayUs(), scheduler);
+            if (!scheduler.drawBoolean(conditions.lossProbability())) {
+                scheduler.schedule(delayUs, () -> {
+                    if (!late || scheduler.getTimeUs() <= lastLateArrivalUs) {
+                        deliver(envelope);
+                    }
+                });
+            }
+        } while (scheduler.drawBoolean(conditions.duplicationProbability()));
+    }
+
+    private void deliver(Envelope envelope) {
+        SimulatedDomain destination = federation.getDomain(envelope.to());
+        List<SimulatedNode> leaders = destination == null ? List.of() : destination.listLeaders();
+        if (!leaders.isEmpty() && !isCut(envelope.from(), envelope.to())) {
+            deliver(envelope, federation.isScripted() ? leaders.getLast() : scheduler.drawElement(leaders));
+        }
+    }
+
+    /** Hands {@code envelope} to {@code receiver} at once, whatever the state of the network. */
+    public void deliver(Envelope envelope, SimulatedNode receiver) {
+        receiver.execute(() -> {
+            if (receiver.isLeader()) {
+                federation.trace("%s receives %s", receiver, envelope);
+                receiver.getBroker().onSignal(envelope.from(), envelope.signal());
+            }
+        });
+    }
+
+    void scheduleSessionUpdate() {
+        if (!sessionUpdateScheduled) {
+            sessionUpdateScheduled = true;
+            scheduler.schedule(federation.isScripted() ? 0 : scheduler.drawDurationUs(500, 500_000), () -> {
+                sessionUpdateScheduled = false;
+                federation.listDomains().stream()
+                        .flatMap(domain -> domain.listLeaders().stream())
+                        .filter(node -> !node.isPaused())
+                        .forEach(node -> node.execute(() -> updateSessions(node)));
+            });
+        }
+    }
+
+    private void updateSessions(SimulatedNode node) {
+        String domainId = node.getDomain().getId();
+        for (String neighbourId : federation.getSpec().getNeighbours(domainId)) {
+            String peer = isCut(domainId, neighbourId) || isCut(neighbourId, domainId) ? null : findPeer(neighbourId);
+            if (Objects.equals(peer, node.sessions.get(neighbourId))) {
+                continue;
+            }
+            federation.trace("%s has session=%s with %s", node, peer, neighbourId);
+            if (peer == null) {
+                node.sessions.remove(neighbourId);
+                node.getBroker().onNeighbourDisconnected(neighbourId);
+            } else {
+                node.sessions.put(neighbourId, peer);
+                node.getBroker().onNeighbourConnected(neighbourId);
+            }
+        }
+    }
+
+    private String findPeer(String domainId) {
+        SimulatedDomain domain = federation.getDomain(domainId);
+        if (domain == null) {
+            return "test";
+        }
+        List<SimulatedNode> leaders = domain.listLeaders();
+        return leaders.isEmpty() || leaders.getLast().isPaused()
+                ? null
+                : "term " + leaders.getLast().getLeaderTerm();
+    }
+
+    private boolean isCut(String from, String to) {
+        return !cuts.isEmpty() && cuts.contains(new Direction(from, to));
+    }
+}

@@ -1,0 +1,227 @@
+package io.bwbroker.simulation.federation;
+
+import io.bwbroker.core.Broker;
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.StateMachine;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.federation.CommittedLog.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** One process of a domain, from its start to its crash: a production {@link Broker} and its state thread. */
+public final class SimulatedNode implements StateMachine, BrokerEnvironment {
+    private final SimulatedDomain domain;
+    private final Federation federation;
+    private final Scheduler scheduler;
+    private final int index;
+    private final KeyValueStore diskStore;
+    private final ObservedStore store;
+    private final Broker broker;
+    private final long monotonicOriginMs;
+    private final List<Runnable> pausedTasks = new ArrayList<>();
+    /** The identity of the neighbour's leader in each session of this node, by domain ID. */
+    final Map<String, String> sessions = new HashMap<>();
+
+    private int appliedCount;
+    /** Zero unless this node believes that it leads. */
+    private int leaderTerm;
+
+    private long timerDueUs = Long.MAX_VALUE;
+    private long resumeTimeMs;
+    private boolean paused;
+    private boolean stopped;
+
+    SimulatedNode(SimulatedDomain domain, int index, KeyValueStore diskStore, DomainConfig bootstrapConfig) {
+        this.domain = domain;
+        this.federation = domain.getFederation();
+        this.scheduler = federation.getScheduler();
+        this.index = index;
+        this.diskStore = diskStore;
+        this.store = new ObservedStore(diskStore, this, federation);
+        this.monotonicOriginMs = scheduler.getRandom().nextInt(3) * 1_000_000L - scheduler.getTimeMs();
+        this.broker = new Broker(domain.getId(), () -> bootstrapConfig, store, this, federation.getBrokerOptions());
+    }
+
+    /** Runs {@code task} as one iteration of the state thread: now, after a pause, or never after a crash. */
+    public void execute(Runnable task) {
+        if (paused) {
+            pausedTasks.add(task);
+        } else if (!stopped) {
+            task.run();
+            broker.runTimers();
+            armTimer();
+            domain.getGroup().poll(this);
+            federation.getObserver().onStepFinished(this);
+        }
+    }
+
+    public void schedule(long delayUs, Runnable task) {
+        scheduler.schedule(delayUs, () -> execute(task));
+    }
+
+    /** Ensures an iteration when the broker's next timer is due. */
+    void armTimer() {
+        long delayUs = Math.min(broker.getTimerDelayMs(), 3_600_000) * 1000;
+        long dueUs = scheduler.getTimeUs() + delayUs;
+        if (dueUs < timerDueUs) {
+            timerDueUs = dueUs;
+            scheduler.schedule(delayUs, () -> {
+                if (timerDueUs == dueUs) {
+                    timerDueUs = Long.MAX_VALUE;
+                    execute(() -> {});
+                }
+            });
+        }
+    }
+
+    void setPaused(boolean newPaused) {
+        paused = newPaused;
+        if (!paused) {
+            resumeTimeMs = scheduler.getTimeMs();
+            List<Runnable> tasks = List.copyOf(pausedTasks);
+            pausedTasks.clear();
+            tasks.forEach(this::execute);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        paused = false;
+        leaderTerm = 0;
+    }
+
+    @Override
+    public void restore() {
+        appliedCount = ObservedStore.readAppliedCount(diskStore);
+        broker.restore();
+    }
+
+    @Override
+    public void applyEntry(byte[] entry) {
+        scheduler.addToTrace(Arrays.hashCode(entry));
+        federation.deferChecks(() -> {
+            List<Write> writes = store.recordWrites(() -> broker.applyEntry(entry));
+            domain.getCommittedLog().recordApplication(this, appliedCount++, entry, writes);
+            ObservedStore.writeAppliedCount(diskStore, appliedCount);
+        });
+    }
+
+    @Override
+    public void onLeadershipGained(int term) {
+        federation.trace("%s leads in term %d", this, term);
+        leaderTerm = term;
+        broker.onLeadershipGained(term);
+        federation.getNetwork().scheduleSessionUpdate();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        federation.trace("%s has lost leadership", this);
+        leaderTerm = 0;
+        sessions.clear();
+        broker.onLeadershipLost();
+        federation.getNetwork().scheduleSessionUpdate();
+    }
+
+    @Override
+    public Urgency getUrgency() {
+        return broker.getUrgency();
+    }
+
+    @Override
+    public byte[] pollEntry() {
+        return broker.pollEntry();
+    }
+
+    @Override
+    public long getMonotonicMs() {
+        return monotonicOriginMs + scheduler.getTimeMs();
+    }
+
+    @Override
+    public OptionalLong getMajorityTimeMs() {
+        return domain.isIsolated(index) ? OptionalLong.empty() : OptionalLong.of(domain.getMajorityTimeMs());
+    }
+
+    @Override
+    public long getLocalTimeMs() {
+        return domain.getClockTimeMs(index);
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return scheduler.getRandom();
+    }
+
+    @Override
+    public long createSecret() {
+        return scheduler.getRandom().nextLong();
+    }
+
+    @Override
+    public void sendSignal(String domainId, Signal signal) {
+        federation.getNetwork().sendSignal(this, domainId, signal);
+    }
+
+    /** Only the transport and the API consume the committed configuration. */
+    @Override
+    public void onConfigCommitted(DomainConfig config) {}
+
+    @Override
+    public void logEvent(String event, String reservationId, String detail) {
+        federation.trace("%s logs %s %s %s", this, event, reservationId, detail);
+    }
+
+    public Broker getBroker() {
+        return broker;
+    }
+
+    public SimulatedDomain getDomain() {
+        return domain;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public int getAppliedCount() {
+        return appliedCount;
+    }
+
+    public KeyValueStore getDiskStore() {
+        return diskStore;
+    }
+
+    /** Returns the virtual time at which the last pause ended. */
+    public long getResumeTimeMs() {
+        return resumeTimeMs;
+    }
+
+    int getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    public boolean isLeader() {
+        return leaderTerm > 0;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    @Override
+    public String toString() {
+        return domain.getId() + "-n" + index;
+    }
+}

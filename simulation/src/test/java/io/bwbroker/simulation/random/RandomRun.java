@@ -1,0 +1,67 @@
+package io.bwbroker.simulation.random;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.federation.Conditions;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup;
+import io.bwbroker.simulation.federation.Scheduler;
+import io.bwbroker.simulation.federation.SimulatedDomain;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** One seed: a random federation under random calls and faults, then healed. It throws on a violated invariant. */
+final class RandomRun {
+    private RandomRun() {}
+
+    static CheckedFederation run(long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
+        Random random = new Random(new SplittableRandom(~seed).nextLong());
+        FederationSpec spec = RandomTopology.generate(random);
+        BrokerOptions options = new BrokerOptions(
+                random.nextBoolean() ? ContentionPolicy.BACKOFF : ContentionPolicy.PRIORITY,
+                random.nextInt(4) > 0,
+                random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold());
+        Federation federation = new Federation(seed, spec, options, false);
+        Scheduler scheduler = federation.getScheduler();
+        Conditions conditions = drawConditions(scheduler);
+        federation.trace("%s %s", options, conditions);
+        CheckedFederation checked = CheckedFederation.start(federation, conditions, groupFactory, Set.of());
+
+        RandomWorkload workload = new RandomWorkload(checked);
+        RandomFaults faults = new RandomFaults(federation);
+        double faultProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.9));
+        for (int burstIndex = random.nextInt(5, 25); burstIndex > 0; burstIndex--) {
+            // Faults fall within the few rounds that the calls of a burst take.
+            long burstDurationUs = 4 * conditions.replicationRoundUs() + 10 * conditions.hopDelayUs();
+            for (int callIndex = random.nextInt(1, 16); callIndex > 0; callIndex--) {
+                scheduler.schedule(random.nextLong(burstDurationUs), workload::makeCall);
+            }
+            while (scheduler.drawBoolean(faultProbability * 0.8)) {
+                scheduler.schedule(random.nextLong(2 * burstDurationUs), faults::injectFault);
+            }
+            scheduler.runForMs(burstDurationUs / 1000 + scheduler.drawDurationUs(1_000, 6_000_000) / 1000);
+        }
+        faults.stop();
+        checked.healAndCheckProgress();
+        workload.checkRetriesAreFinal();
+        checked.healAndCheckProgress();
+        return checked;
+    }
+
+    private static Conditions drawConditions(Scheduler scheduler) {
+        List<Double> rates = List.of(0.0, 0.0, 0.02, 0.2);
+        return new Conditions(
+                scheduler.drawDurationUs(200, 15_000),
+                scheduler.drawDurationUs(1_000, 40_000),
+                scheduler.drawElement(List.of(0.0, 0.5, 3.0)),
+                scheduler.drawElement(rates),
+                scheduler.drawElement(rates),
+                scheduler.drawElement(rates),
+                scheduler.drawElement(List.of(0.0, 0.1, 0.7)));
+    }
+}

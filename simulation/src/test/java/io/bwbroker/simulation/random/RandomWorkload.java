@@ -1,0 +1,182 @@
+package io.bwbroker.simulation.random;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.core.Reply;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Terms;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.Outcomes;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
+import io.bwbroker.simulation.federation.SimulatedDomain;
+import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** Customers and operators that make random calls, repeat them and abandon them. */
+final class RandomWorkload {
+    private record Setup(String originId, String requestId, ReservationRequest request) {}
+
+    private static final long HOUR_S = 3_600;
+
+    private final Federation federation;
+    private final FederationSpec spec;
+    private final Scheduler scheduler;
+    private final Random random;
+    private final CheckedClient client;
+    private final List<Setup> setups = new ArrayList<>();
+
+    RandomWorkload(CheckedFederation checked) {
+        this.federation = checked.federation();
+        this.spec = federation.getSpec();
+        this.scheduler = federation.getScheduler();
+        this.random = scheduler.getRandom();
+        this.client = checked.client();
+    }
+
+    void makeCall() {
+        int percentile = random.nextInt(100);
+        if (setups.isEmpty() || percentile < 35) {
+            String originId = scheduler.drawElement(spec.listDomainIds());
+            startSetup(originId, createRequest(originId).build());
+            return;
+        }
+        // Recent setups are still in flight, so they are preferred.
+        Setup setup = setups.get(setups.size() - (int) scheduler.drawDurationUs(1, setups.size() + 1L));
+        if (percentile < 50) {
+            sendSetup(setup);
+        } else if (percentile < 53) {
+            sendSetup(new Setup(
+                    setup.originId,
+                    setup.requestId,
+                    setup.request.toBuilder().setDurationS(HOUR_S + 1).build()));
+        } else if (percentile < 65) {
+            callNodes(setup.originId, node -> client.getReservation(node, setup.requestId));
+        } else if (percentile < 77) {
+            callNodes(setup.originId, node -> client.release(node, setup.requestId));
+        } else if (percentile < 81) {
+            ReservationRequest.Builder extension = ReservationRequest.newBuilder()
+                    .setExtendedRequestId(setup.requestId)
+                    .setDurationS(HOUR_S / 2);
+            startSetup(setup.originId, extension.build());
+        } else if (percentile < 86 && setup.request.hasSource()) {
+            ReservationRequest.Builder backup =
+                    setup.request.toBuilder().clearPath().clearProtectable().setDiverseFrom(setup.requestId);
+            startSetup(setup.originId, backup.build());
+        } else if (percentile < 91) {
+            callNodes(setup.originId, node -> client.quote(node, setup.request));
+        } else if (percentile < 94) {
+            callNodes(setup.originId, client::readChargeCount);
+        } else {
+            changeConfig(scheduler.drawElement(spec.listLinks()));
+        }
+    }
+
+    /** Repeats every setup in the healed federation, and requires a final answer that is no timeout for new ones. */
+    void checkRetriesAreFinal() {
+        for (Setup setup : setups) {
+            Call<Reservation> call =
+                    client.reserve(federation.getDomain(setup.originId).getLeader(), setup.requestId, setup.request);
+            verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", setup);
+            boolean isFinal = switch (call.getReply()) {
+                case Reply.Success<Reservation>(Reservation reservation) -> !Outcomes.isPending(reservation);
+                case Reply.Failure<Reservation> failure ->
+                    switch (failure.kind()) {
+                        case OVERLOADED, UNAVAILABLE, NOT_LEADER -> false;
+                        default -> true;
+                    };
+            };
+            verify(isFinal, "the retry of %s got %s", setup, call.getReply());
+        }
+    }
+
+    private void startSetup(String originId, ReservationRequest request) {
+        setups.add(new Setup(originId, "r" + setups.size(), request));
+        sendSetup(setups.getLast());
+    }
+
+    private void sendSetup(Setup setup) {
+        callNodes(setup.originId, node -> client.reserve(node, setup.requestId, setup.request));
+    }
+
+    /** Calls one node that believes that it leads or, at times, all nodes at once. */
+    private void callNodes(String domainId, Consumer<SimulatedNode> call) {
+        SimulatedDomain domain = federation.getDomain(domainId);
+        if (domain.listLeaders().isEmpty() || scheduler.drawBoolean(0.2)) {
+            domain.listNodes().forEach(call);
+        } else {
+            call.accept(scheduler.drawElement(domain.listLeaders()));
+        }
+    }
+
+    private ReservationRequest.Builder createRequest(String originId) {
+        List<String> visitedIds = new ArrayList<>(List.of(originId));
+        Path.Builder path = Path.newBuilder();
+        for (int step = random.nextInt(30); step > 0; step--) {
+            Link link = scheduler.drawElement(spec.listLinks());
+            String nextId = link.getA().equals(visitedIds.getLast()) ? link.getB() : link.getA();
+            if (List.of(link.getA(), link.getB()).contains(visitedIds.getLast()) && !visitedIds.contains(nextId)) {
+                visitedIds.add(nextId);
+                path.addLinks(link.getId());
+            }
+        }
+        ReservationRequest.Builder request = ReservationRequest.newBuilder()
+                .setSource(FederationSpec.getSource(originId))
+                .setDestination(FederationSpec.getDestination(visitedIds.getLast()))
+                .setMbps(1_000L * random.nextInt(2, 9))
+                .setDurationS(HOUR_S * random.nextInt(1, 4));
+        if (scheduler.drawBoolean(0.7)) {
+            request.setStartS(drawHourS());
+        }
+        if (scheduler.drawBoolean(0.4)) {
+            request.setPath(path);
+        } else if (scheduler.drawBoolean(0.2)) {
+            request.setProtectable(true);
+        }
+        if (scheduler.drawBoolean(0.15)) {
+            request.setMaxPriceMicros(random.nextInt(60_000_000));
+        }
+        return request;
+    }
+
+    private void changeConfig(Link link) {
+        ConfigChange.Builder change = ConfigChange.newBuilder();
+        long capacityMbps = 1_000L * random.nextInt(40);
+        String windowId = "w" + random.nextInt(2);
+        switch (random.nextInt(4)) {
+            case 0 -> change.setSetCapacity(FederationSpec.createCapacity(link.getId(), capacityMbps));
+            case 1 -> {
+                Terms.Builder terms = spec.editTerms(link.getA()).clone();
+                terms.getPricingBuilder().setMicrosPerGbpsHour(random.nextInt(3_000_000));
+                change.setSetTerms(terms);
+            }
+            case 2 -> {
+                long startS = drawHourS();
+                change.setPutMaintenanceWindow(MaintenanceWindow.newBuilder()
+                        .setId(windowId)
+                        .setLink(link.getId())
+                        .setStartS(startS)
+                        .setEndS(startS + HOUR_S)
+                        .setCapacityMbps(capacityMbps / 2));
+            }
+            default -> change.setRemoveMaintenanceWindow(windowId);
+        }
+        callNodes(link.getA(), node -> client.changeConfig(node, change.build()));
+    }
+
+    /** Whole hours make many intervals start together or touch. */
+    private long drawHourS() {
+        return Scheduler.EPOCH_MS / 1000 + HOUR_S * random.nextInt(4);
+    }
+}

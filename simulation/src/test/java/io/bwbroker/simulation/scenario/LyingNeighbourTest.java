@@ -1,0 +1,189 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.proto.Signal.Type.ABORT;
+import static io.bwbroker.proto.Signal.Type.COMMIT;
+import static io.bwbroker.proto.Signal.Type.COMMITTED;
+import static io.bwbroker.proto.Signal.Type.HELD;
+import static io.bwbroker.proto.Signal.Type.HOLD;
+import static io.bwbroker.proto.Signal.Type.OVERLOADED;
+import static io.bwbroker.proto.Signal.Type.RELEASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** An authenticated neighbour of d1 sends signals that no honest broker would. */
+class LyingNeighbourTest {
+    private final Scenario scenario = Liar.startScenario(BrokerOptions.DEFAULT);
+
+    @Test
+    void cannotHoldInTheNameOfAnotherNeighbour() {
+        Attempt.Builder attempt =
+                Liar.createAttempt(1).setDomains(0, "d0").setLinks(0, "l0").setSource(FederationSpec.getSource("d0"));
+        sendLie(Liar.createSignal(HOLD, attempt));
+        assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @Test
+    void cannotHoldLinkOfAnotherBorder() {
+        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setLinks(0, "l0")));
+        assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @Test
+    void cannotResolveHoldOfAnotherNeighbour() {
+        scenario.dropTypes(COMMIT);
+        scenario.reserve("r", 6_000);
+        Signal commit = scenario.listSent("d0", "d1", COMMIT).getFirst();
+        for (Signal.Type type : List.of(ABORT, COMMIT)) {
+            sendLie(commit.toBuilder().setType(type).build());
+            scenario.deliver("d2", "d1", commit.toBuilder().setType(type).build());
+            assertThat(scenario.getModel("d1").listHolds()).hasSize(1);
+        }
+        scenario.finishAndExpect("r", Phase.CONFIRMED);
+        sendLie(commit.toBuilder().setType(RELEASE).build());
+        assertThat(scenario.getModel("d1").listAllocations("d0/jelvane/r")).hasSize(1);
+    }
+
+    @Test
+    void cannotAcknowledgeForAnotherNeighbour() {
+        scenario.dropSignals(envelope -> envelope.matches("d1", "d2", COMMIT));
+        Call<Reservation> call = scenario.reserve("r", 6_000);
+        Signal commit = scenario.listSent("d1", "d2", COMMIT).getFirst();
+        sendLie(commit.toBuilder().setType(COMMITTED).clearOffers().build());
+        assertThat(call.isAnswered()).isFalse();
+        scenario.finishAndExpect("r", Phase.CONFIRMED);
+    }
+
+    @Test
+    void cannotAlterDownstreamOfferOrMac() {
+        Signal commit = holdAndCreateCommit();
+        List<UnaryOperator<Offer.Builder>> alterations = List.of(
+                offer -> offer.setPriceMicros(offer.getPriceMicros() - 1),
+                offer -> offer.setUsageMicros(offer.getUsageMicros() - 1),
+                offer -> offer.addRefundTiers(RefundTier.newBuilder().setRefundPercent(1)),
+                offer -> offer.setMac(offer.getMac() + 1));
+        for (UnaryOperator<Offer.Builder> alteration : alterations) {
+            sendLie(commit.toBuilder()
+                    .setOffers(1, alteration.apply(commit.getOffers(1).toBuilder()))
+                    .build());
+        }
+        sendLie(commit.toBuilder()
+                .setOffers(0, commit.getOffers(0).toBuilder().clearMac())
+                .build());
+        sendLie(commit.toBuilder().removeOffers(1).build());
+        assertThat(scenario.getModel("d1").getChargeCount()).isZero();
+
+        sendLie(commit);
+        assertThat(scenario.getModel("d1").getChargeCount()).isEqualTo(1);
+        assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void cannotReuseMacOfAnotherAttempt() {
+        Signal commit = holdAndCreateCommit();
+        Signal otherHold = Liar.createSignal(HOLD, Liar.createAttempt(2));
+        sendLie(otherHold);
+        sendLie(commit.toBuilder().setAttempt(otherHold.getAttempt()).build());
+        assertThat(scenario.getModel("d1").getChargeCount()).isZero();
+    }
+
+    @Test
+    void paysThePriceOfTheHold() {
+        Signal commit = holdAndCreateCommit();
+        sendLie(commit.toBuilder()
+                .setOffers(0, commit.getOffers(0).toBuilder().setPriceMicros(0).setUsageMicros(0))
+                .build());
+        assertThat(scenario.getModel("d1").listCharges("liar/customer/r1"))
+                .singleElement()
+                .satisfies(charge -> {
+                    assertThat(charge.getAmountMicros())
+                            .isEqualTo(commit.getOffers(0).getPriceMicros());
+                    assertThat(charge.getPayer()).isEqualTo(Liar.ID);
+                });
+    }
+
+    @Test
+    void cannotAbortOrCommitAgainAfterCommit() {
+        Signal commit = holdAndCreateCommit();
+        sendLie(commit);
+        sendLie(commit.toBuilder().setType(ABORT).build());
+        sendLie(commit.toBuilder().setType(HOLD).build());
+        sendLie(commit);
+        assertThat(scenario.getModel("d2").listAllocations("liar/customer/r1")).hasSize(1);
+        assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void cannotExceedHoldQuota() {
+        for (int sequence = 0; sequence < Liar.HOLD_QUOTA + 3; sequence++) {
+            sendLie(Liar.createSignal(HOLD, Liar.createAttempt(sequence)));
+        }
+        assertThat(scenario.getModel("d1").listHolds()).hasSize(Liar.HOLD_QUOTA);
+        assertThat(scenario.listSent("d1", Liar.ID, OVERLOADED)).hasSize(3);
+        assertThat(scenario.reserve("r", 6_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    @Test
+    void cannotHoldWithMalformedValues() {
+        List<UnaryOperator<Attempt.Builder>> defects = List.of(
+                attempt -> attempt.setMbps(-1_000),
+                attempt -> attempt.setMbps(0),
+                attempt -> attempt.setMbps(Long.MAX_VALUE),
+                attempt -> attempt.setStartS(Long.MIN_VALUE),
+                attempt -> attempt.setEndS(Long.MAX_VALUE),
+                attempt -> attempt.setEndS(attempt.getStartS()),
+                attempt -> attempt.setArrivalMs(-1),
+                attempt -> attempt.setRequestId("a/b"),
+                attempt -> attempt.setCustomer("a\nb"),
+                attempt -> attempt.addDomains("d1").addLinks("l1"),
+                attempt -> attempt.addLinks("l0"),
+                attempt -> attempt.clearLinks());
+        for (UnaryOperator<Attempt.Builder> defect : defects) {
+            sendLie(Liar.createSignal(HOLD, defect.apply(Liar.createAttempt(1))));
+        }
+        assertThat(scenario.getLeader("d1")
+                        .getBroker()
+                        .getLocalView()
+                        .getCounts()
+                        .getDecisionCount())
+                .isZero();
+    }
+
+    @Test
+    void cannotOverflowTotalPriceFromDownstream() {
+        Call<Reservation> call =
+                scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
+        scenario.settle();
+        Signal hold = scenario.listSent("d1", Liar.ID, HOLD).getFirst();
+        for (long priceMicros : List.of(Long.MAX_VALUE, -1L)) {
+            sendLie(hold.toBuilder()
+                    .setType(HELD)
+                    .addOffers(Offer.newBuilder().setPriceMicros(priceMicros))
+                    .build());
+        }
+        scenario.finishAndExpect("r", Phase.REFUSED);
+        assertThat(call.getValue().getTotalMicros()).isZero();
+    }
+
+    private Signal holdAndCreateCommit() {
+        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1)));
+        return scenario.listSent("d1", Liar.ID, HELD).getFirst().toBuilder()
+                .setType(COMMIT)
+                .build();
+    }
+
+    private void sendLie(Signal signal) {
+        scenario.deliver(Liar.ID, "d1", signal);
+    }
+}
