@@ -61,7 +61,8 @@ record OperatorHandler(LeaderContext context) {
     }
 
     private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {
-        long fromS = Math.max(startS, context.getTimeMs() / 1000);
+        // Only a majority of the clocks may declare load to be past: this node's own clock may be ahead.
+        long fromS = Math.max(startS, context.environment().getMajorityTimeMs().orElse(0) / 1000);
         long peakMbps = fromS < endS
                 ? context.state().getLinks().getCalendar(linkId).getTotal().getPeak(fromS, endS)
                 : 0;
