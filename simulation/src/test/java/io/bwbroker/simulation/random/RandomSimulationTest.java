@@ -20,10 +20,6 @@ import org.junit.jupiter.api.TestInfo;
 
 /** Runs many seeds in parallel. docs/verification.md describes the system properties. */
 class RandomSimulationTest {
-    private static final String REPLAY_COMMAND = "mvn -q -pl simulation -am test -Dtest=RandomSimulationTest#%s"
-            + " -Dsurefire.failIfNoSpecifiedTests=false -Dsimulation.firstSeed=%d -Dsimulation.seedCount=1"
-            + " -Dsimulation.trace=true";
-
     @Test
     void abstractBackendKeepsInvariants(TestInfo test) {
         runSeeds(test, AbstractGroup::new, 500);
@@ -98,10 +94,16 @@ class RandomSimulationTest {
                         .formatted(
                                 seed,
                                 failure.toString().replaceAll("\\s+", " "),
-                                REPLAY_COMMAND.formatted(methodName, seed))));
+                                createReplayCommand(methodName, seed))));
         StringBuilder text = new StringBuilder(failures.size() + " seeds failed");
         descriptions.forEach((line, description) -> text.append("\nat " + line + " " + description));
         return text.toString();
+    }
+
+    private static String createReplayCommand(String methodName, long seed) {
+        return "mvn -q -pl simulation -am test -Dtest=RandomSimulationTest#" + methodName
+                + " -Dsurefire.failIfNoSpecifiedTests=false -Dsimulation.firstSeed=" + seed
+                + " -Dsimulation.seedCount=1 -Dsimulation.trace=true";
     }
 
     private static String findThrowingLine(Throwable failure) {

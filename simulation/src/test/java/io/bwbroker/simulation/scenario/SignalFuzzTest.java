@@ -68,7 +68,7 @@ class SignalFuzzTest {
                                     new Envelope(Liar.ID, "d1", createSignal(random, templates)),
                                     scenario.getLeader("d1"));
             }
-            scenario.runForMs(random.nextInt(4) * random.nextInt(8));
+            scenario.runForMs(random.nextLong(4) * random.nextInt(8));
         }
 
         // The liar may have used up the links between domains.
