@@ -69,7 +69,7 @@
 
 /*
  * Outside check_progress every INQUIRE counts as sent. That only adds behaviours, among them the ABORT that the origin
- * sends unasked, and it divides the number of states by about ten.
+ * sends unasked, and it leaves far fewer states.
  */
 byte signals[LAST_DOMAIN * ATTEMPT_COUNT] = INQUIRE;
 byte leader_state[DOMAIN_COUNT * ATTEMPT_COUNT];
