@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Setup extends Negotiation {
     private static final long MIN_BACKOFF_WINDOW_MS = 8;
     private static final long MAX_BACKOFF_WINDOW_MS = 500;
-    private static final long PROBE_INTERVAL_MS = 20;
+    private static final long MIN_PROBE_INTERVAL_MS = 5;
+    private static final long MAX_PROBE_INTERVAL_MS = 20;
     private static final long MIN_OVERLOAD_BACKOFF_MS = 50;
 
     /** The attempt that may hold capacity. Once it is aborted it is never decided. */
@@ -119,8 +120,11 @@ final class Setup extends Negotiation {
     private void onProbeAnswer(boolean clear) {
         markReachable();
         long remainingMs = backoffEndMs - context.getNowMs();
-        if (holdAttempt != null || !clear || remainingMs > PROBE_INTERVAL_MS) {
-            setTimer(PROBE_INTERVAL_MS, this::sendProbe);
+        // A race is over within a few hundred milliseconds. A longer wait means a stalled hold, so probing slows down.
+        long ageMs = context.getNowMs() - getStartMs();
+        long intervalMs = Math.clamp(ageMs / 100, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
+        if (holdAttempt != null || !clear || remainingMs > intervalMs) {
+            setTimer(intervalMs, this::sendProbe);
         } else {
             setTimer(Math.max(0, remainingMs), this::startHold);
         }
