@@ -33,7 +33,8 @@ before its four alternating rounds were complete. Round 0 includes JIT warm-up.
 
 - A setup whose first route has room costs the same at both sizes. Its route is drawn from a tree that the origin
   computes once per configuration.
-- A `protectable` request cost 1.8 times as much at 600 domains. It needs a breadth-first search of the directory. The search
+- A `protectable` request cost 1.8 times as much at 600 domains, in one run; repeats of other rows differ by up to 40%.
+  It needs a breadth-first search of the directory. The search
   stops at the destination, but a diverse route is longer in the larger graph, so it visits more of it.
 - Crankback uses the same search. Its rows are not comparable, because the larger run rerouted three times as often.
   Probably each origin there makes too few requests to have learned which links are full.
