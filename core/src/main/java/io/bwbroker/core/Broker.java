@@ -72,7 +72,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     /** Returns what {@link #runTimers} would, without running anything. */
     public long getTimerDelayMs() {
-        return leadership == null ? Long.MAX_VALUE : leadership.context.scheduler().getTimerDelayMs();
+        return leadership == null
+                ? Long.MAX_VALUE
+                : leadership.context.scheduler().getTimerDelayMs();
     }
 
     @Override

@@ -9,7 +9,7 @@ import io.bwbroker.proto.Signal;
 
 /** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
 final class Completion extends Operation {
-    private static final long MAX_RESEND_INTERVAL_MS = 1000;
+    private static final long MAX_BACKOFF_MS = 1000;
 
     private final Coordinator coordinator;
     private final Reservation reservation;
@@ -76,7 +76,8 @@ final class Completion extends Operation {
 
     @Override
     void checkProgress(long nowMs) {
-        if (nowMs - lastSendMs >= Math.clamp((nowMs - startMs) / 4, Setup.RESEND_INTERVAL_MS, MAX_RESEND_INTERVAL_MS)) {
+        long backoffMs = Math.min((nowMs - startMs) / 4, MAX_BACKOFF_MS);
+        if (nowMs - lastSendMs >= Math.max(backoffMs, coordinator.getResendIntervalMs(nowMs))) {
             send();
         }
     }

@@ -9,6 +9,7 @@ import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.DecisionRecord;
@@ -20,15 +21,13 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
 public final class Coordinator implements OriginListener {
-    private static final int MAX_NEGOTIATIONS = 4096;
-    private static final long SLOW_NEGOTIATION_MS = 250;
+    private static final long MIN_RESEND_INTERVAL_MS = 300;
     private static final long FULL_LINK_MEMORY_MS = 5000;
 
     private final LeaderContext context;
@@ -36,17 +35,17 @@ public final class Coordinator implements OriginListener {
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<ByteString, Operation> operationsByReservation = new LinkedHashMap<>();
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
-    /** Oldest first. One that has met an unreachable domain is slow without being a sign of overload. */
-    private final LinkedHashSet<Negotiation> unblockedNegotiations = new LinkedHashSet<>();
+    private final RecentLatency holdLatency = new RecentLatency();
+    private final LoadShedder shedder;
     /** When each link was last reported full. It only breaks ties between equal routes. */
     private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
 
-    private int negotiationCount;
     private long attemptCount;
 
     /** Resumes what earlier leaders left open. */
     public Coordinator(LeaderContext context) {
         this.context = context;
+        this.shedder = new LoadShedder(context.options().shedThreshold(), holdLatency);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
         this.participant = new Participant(context, this);
         context.scheduler()
@@ -86,22 +85,24 @@ public final class Coordinator implements OriginListener {
                 .orElse(null);
     }
 
-    /** Returns whether new requests are to be shed. A large burst that is answered quickly is not an overload. */
-    boolean isOverloaded() {
-        return negotiationCount >= MAX_NEGOTIATIONS
-                || (unblockedNegotiations.size() >= context.options().shedThreshold()
-                        && context.getNowMs() - unblockedNegotiations.getFirst().getStartMs() >= SLOW_NEGOTIATION_MS);
+    LoadShedder getShedder() {
+        return shedder;
+    }
+
+    /** Returns the latency from {@code HOLD} to {@code HELD}. */
+    RecentLatency getHoldLatency() {
+        return holdLatency;
+    }
+
+    /** A session delivers every signal, and a new one has them repeated at once, so this timer is the last resort. */
+    long getResendIntervalMs(long nowMs) {
+        return holdLatency.getRetransmissionIntervalMs(MIN_RESEND_INTERVAL_MS, nowMs);
     }
 
     void startNegotiation(Negotiation negotiation) {
-        negotiationCount++;
-        unblockedNegotiations.add(negotiation);
+        shedder.add(negotiation);
         addOperation(negotiation);
         negotiation.start();
-    }
-
-    void markBlocked(Negotiation negotiation) {
-        unblockedNegotiations.remove(negotiation);
     }
 
     /** Appends the decision for {@code setup} and hands its calls to the commit phase. */
@@ -143,9 +144,8 @@ public final class Coordinator implements OriginListener {
 
     void removeOperation(Operation operation) {
         operationsByReservation.remove(operation.reservationKey);
-        if (operation instanceof Negotiation) {
-            negotiationCount--;
-            unblockedNegotiations.remove(operation);
+        if (operation instanceof Negotiation negotiation) {
+            shedder.remove(negotiation);
         }
     }
 

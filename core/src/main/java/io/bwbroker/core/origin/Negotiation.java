@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * in common: crankback after refusals, waiting for unreachable domains, and the price limit.
  */
 abstract class Negotiation extends Operation {
-    static final long RESEND_INTERVAL_MS = 300;
 
     private static final long DEADLINE_MS = 4000;
     private static final long UNREACHABLE_RETRY_MS = 100;
@@ -122,7 +121,7 @@ abstract class Negotiation extends Operation {
 
     final void onUnreachable(Refusal refusal) {
         unreachable = refusal;
-        coordinator.markBlocked(this);
+        coordinator.getShedder().markBlocked(this);
         search.addUnreachableBorder(route, refusal.getDomain());
         reroute();
     }

@@ -31,7 +31,7 @@ final class Quote extends Negotiation {
 
     @Override
     void resendIfSilent(long nowMs) {
-        if (attempt != null && nowMs - lastSendMs >= RESEND_INTERVAL_MS) {
+        if (attempt != null && nowMs - lastSendMs >= coordinator.getResendIntervalMs(nowMs)) {
             send(attempt);
         }
     }

@@ -53,7 +53,7 @@ final class Setup extends Negotiation {
 
     @Override
     void resendIfSilent(long nowMs) {
-        if (nowMs - lastSendMs >= RESEND_INTERVAL_MS) {
+        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(nowMs)) {
             if (holdAttempt != null) {
                 send(holdAttempt, Signal.Type.HOLD);
             }
@@ -103,6 +103,7 @@ final class Setup extends Negotiation {
 
     private void onHeld(List<Offer> offers) {
         LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
+        coordinator.getHoldLatency().addSample(holdStartMs, context.getNowMs());
         Reservation.Builder accepted = acceptOffers(offers);
         if (accepted != null) {
             cancelTimer();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.NeighbourListener;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
@@ -21,7 +22,8 @@ import java.util.Objects;
  * those that were lost. Timers only cause retransmission, so safety needs no clock.
  */
 public final class Participant implements NeighbourListener {
-    private static final long INQUIRY_INTERVAL_MS = 400;
+    private static final long MIN_INQUIRY_INTERVAL_MS = 400;
+
     /** After this long, a commit that was not acknowledged is left to the origin's retransmission. */
     private static final long COMMIT_RETENTION_MS = 10_000;
 
@@ -34,6 +36,9 @@ public final class Participant implements NeighbourListener {
     private final CommitHandler commits;
     private final ProbeHandler probes;
     private final Scheduler.PeriodicCheck stallCheck;
+    /** The time from a hold to its COMMIT. */
+    private final RecentLatency holdLifetime = new RecentLatency();
+
     private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. Those that an earlier leader of this origin placed can no longer be decided. */
@@ -138,6 +143,10 @@ public final class Participant implements NeighbourListener {
             case ABORT -> holds.onAbort(local);
             case INQUIRE -> onInquire(local);
             case COMMIT -> {
+                Participation participation = participations.get(local.key());
+                if (participation != null && participation.isHolding()) {
+                    holdLifetime.addSample(participation.startMs, context.getNowMs());
+                }
                 commits.onCommit(local, signal.getOffersList());
                 holds.scheduleQueueCheck();
             }
@@ -177,14 +186,15 @@ public final class Participant implements NeighbourListener {
 
     private boolean checkStalledAttempts() {
         long nowMs = context.getNowMs();
-        participations
-                .values()
-                .removeIf(participation ->
-                        !participation.isHolding() && nowMs - participation.lastActivityMs >= COMMIT_RETENTION_MS);
-        for (Participation participation : participations.values()) {
-            if (participation.isHolding()
-                    && !participation.local.isOrigin()
-                    && nowMs - participation.lastActivityMs >= INQUIRY_INTERVAL_MS) {
+        long inquiryIntervalMs = holdLifetime.getRetransmissionIntervalMs(MIN_INQUIRY_INTERVAL_MS, nowMs);
+        for (var iterator = participations.values().iterator(); iterator.hasNext(); ) {
+            Participation participation = iterator.next();
+            long idleMs = nowMs - participation.lastActivityMs;
+            if (!participation.isHolding()) {
+                if (idleMs >= COMMIT_RETENTION_MS) {
+                    iterator.remove();
+                }
+            } else if (!participation.local.isOrigin() && idleMs >= inquiryIntervalMs) {
                 sendInquiry(participation);
             }
         }

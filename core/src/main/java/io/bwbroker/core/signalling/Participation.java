@@ -22,13 +22,17 @@ final class Participation {
     /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */
     boolean revocable;
 
-    /** When the participation began or last sent {@code INQUIRE}. */
+    /** When the hold was placed or taken over. */
+    final long startMs;
+
+    /** When the participation began, committed or last sent {@code INQUIRE}. */
     long lastActivityMs;
 
     Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
         this.local = local;
         this.hold = hold;
         this.entry = entry;
+        this.startMs = nowMs;
         this.lastActivityMs = nowMs;
     }
 

@@ -20,7 +20,7 @@ public final class Scheduler {
      * a wake-up, for each of the many that finish in time.
      */
     public final class PeriodicCheck {
-        private static final long INTERVAL_MS = 50;
+        private static final long INTERVAL_MS = 100;
 
         private final BooleanSupplier check;
         private boolean scheduled;

@@ -9,6 +9,9 @@ final class EntryProposer {
     /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
     private static final long TRANSFER_TIMEOUT_MS = 200;
 
+    /** Keeps one stall from slowing the entries after it. */
+    private static final long MAX_ROUND_SAMPLE_MS = 50;
+
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
@@ -17,6 +20,10 @@ final class EntryProposer {
     private final StateMachine stateMachine;
     private int leadingTerm = NOT_LEADING;
     private long lastProposalMs;
+    private boolean roundInProgress;
+    /** The time from a proposal to its commit. */
+    private double smoothedRoundMs;
+
     /** Since when the state machine has had unproposed records, or 0. */
     private long deferredSinceMs;
     /** When a hand-over ends in a resignation at the latest, or 0 if none is in progress. */
@@ -79,6 +86,10 @@ final class EntryProposer {
         }
         long nowMs = clock.getElapsedMs();
         long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
+        if (roundInProgress && inFlightCount == 0) {
+            roundInProgress = false;
+            smoothedRoundMs += (Math.min(nowMs - lastProposalMs, MAX_ROUND_SAMPLE_MS) - smoothedRoundMs) / 4;
+        }
         if (isTransferring()) {
             if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
                 return transferDeadlineMs - nowMs;
@@ -97,7 +108,7 @@ final class EntryProposer {
         if (inFlightCount >= options.maxInFlightEntries()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        long proposalTimeMs = lastProposalMs + options.minEntryIntervalMs();
+        long proposalTimeMs = lastProposalMs + Math.max(options.minEntryIntervalMs(), getPacedIntervalMs());
         if (urgency == StateMachine.Urgency.DEFERRED) {
             proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
         }
@@ -107,7 +118,19 @@ final class EntryProposer {
         lastProposalMs = nowMs;
         deferredSinceMs = 0;
         proposedEntryCount++;
+        roundInProgress = true;
         engine.appendRecord(stateMachine.pollEntry());
         return stateMachine.getUrgency() == StateMachine.Urgency.NONE ? ReplicaClock.NO_DEADLINE_MS : 0;
+    }
+
+    /**
+     * A slow round means that the disk or the processors are contended. A pause in proportion to it makes entries fewer
+     * and larger then, and costs an uncontended group next to nothing. See journal/pacing.md.
+     */
+    private long getPacedIntervalMs() {
+        return options.pacingPercent() == 0
+                ? 0
+                : (long) (smoothedRoundMs
+                        + Math.min(smoothedRoundMs * options.pacingPercent() / 100, options.maxPacingPauseMs()));
     }
 }

@@ -11,6 +11,8 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum time between two proposed entries
+ * @param pacingPercent the pause after a replication round, as a share of the recent rounds' duration
+ * @param maxPacingPauseMs the limit of that pause
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
  *     replicates to every follower eagerly
@@ -28,6 +30,8 @@ public record ReplicaOptions(
         boolean electOnDisconnect,
         int maxInFlightEntries,
         int minEntryIntervalMs,
+        int pacingPercent,
+        int maxPacingPauseMs,
         int deferredEntryDelayMs,
         int lazyReplicationIntervalMs,
         int promotionDelayMs,
@@ -43,6 +47,8 @@ public record ReplicaOptions(
         requireRange("electionTimeoutMs", electionTimeoutMs, 1, 60_000);
         requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
         requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
+        requireRange("pacingPercent", pacingPercent, 0, 1000);
+        requireRange("maxPacingPauseMs", maxPacingPauseMs, 0, 1000);
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
         requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
         requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
@@ -61,6 +67,8 @@ public record ReplicaOptions(
                 readBoolean(properties, "electOnDisconnect", true),
                 readInteger(properties, "maxInFlightEntries", 1),
                 readInteger(properties, "minEntryIntervalMs", 0),
+                readInteger(properties, "pacingPercent", 100),
+                readInteger(properties, "maxPacingPauseMs", 8),
                 readInteger(properties, "deferredEntryDelayMs", 50),
                 readInteger(properties, "lazyReplicationIntervalMs", 100),
                 readInteger(properties, "promotionDelayMs", 25),

@@ -1,0 +1,64 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.state.RecentLatency;
+import java.util.LinkedHashSet;
+
+/**
+ * Decides whether an origin takes a new request. It keeps the queue short enough that every request it takes is decided
+ * well within its deadline. A large burst that is answered quickly is no overload, and neither is a failover.
+ */
+final class LoadShedder {
+    private static final int MAX_NEGOTIATIONS = 4096;
+    private static final long SLOW_NEGOTIATION_MS = 250;
+    /** Below this count nothing is shed, so that answers keep arriving and show when the overload ends. */
+    private static final int MIN_NEGOTIATIONS = 16;
+
+    private static final long MAX_QUEUE_DELAY_MS = 500;
+    private static final long STANDING_QUEUE_MS = 200;
+    /** Longer than a failover. */
+    private static final long MAX_SILENCE_MS = 1000;
+
+    private final int shedThreshold;
+    private final RecentLatency latency;
+    /** Oldest first. One that has met an unreachable domain is slow without being a sign of overload. */
+    private final LinkedHashSet<Negotiation> unblockedNegotiations = new LinkedHashSet<>();
+
+    private int negotiationCount;
+
+    LoadShedder(int shedThreshold, RecentLatency latency) {
+        this.shedThreshold = shedThreshold;
+        this.latency = latency;
+    }
+
+    void add(Negotiation negotiation) {
+        negotiationCount++;
+        unblockedNegotiations.add(negotiation);
+    }
+
+    void markBlocked(Negotiation negotiation) {
+        unblockedNegotiations.remove(negotiation);
+    }
+
+    void remove(Negotiation negotiation) {
+        negotiationCount--;
+        unblockedNegotiations.remove(negotiation);
+    }
+
+    boolean isOverloaded(long nowMs) {
+        int count = unblockedNegotiations.size();
+        if (negotiationCount >= MAX_NEGOTIATIONS) {
+            return true;
+        }
+        if (count < MIN_NEGOTIATIONS) {
+            return false;
+        }
+        long oldestAgeMs = nowMs - unblockedNegotiations.getFirst().getStartMs();
+        boolean standingQueue = oldestAgeMs >= MAX_QUEUE_DELAY_MS
+                && latency.getMinimumMs(nowMs) >= STANDING_QUEUE_MS
+                && count >= latency.getRecentCount();
+        boolean silent = Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS;
+        return standingQueue
+                || silent
+                || (count >= shedThreshold && oldestAgeMs >= SLOW_NEGOTIATION_MS && count >= latency.getRecentCount());
+    }
+}
