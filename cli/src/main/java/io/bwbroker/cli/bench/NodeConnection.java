@@ -55,6 +55,7 @@ final class NodeConnection extends Http2FrameAdapter {
     /** The last read, or the first request after an idle period. */
     private long activityNanos;
 
+    private long lastTimerNanos;
     private boolean pingSent;
     private boolean silent;
     private String lastError = "not connected yet";
@@ -133,6 +134,11 @@ final class NodeConnection extends Http2FrameAdapter {
             return false;
         }
         expireExchanges(open, nowNanos);
+        if (nowNanos - lastTimerNanos > silenceTimeoutNanos / 2) {
+            // This event loop has stalled, so the node's answers may be waiting unread.
+            activityNanos = nowNanos;
+        }
+        lastTimerNanos = nowNanos;
         long quietNanos = nowNanos - activityNanos;
         if (!pingSent && !exchanges.isEmpty() && quietNanos > silenceTimeoutNanos / 3) {
             pingSent = true;

@@ -41,7 +41,7 @@ final class RetryOptions {
 
     RetryPolicy createPolicy() {
         requireRange("--max-retry-delay-ms", maxRetryDelayMs, 0, MAX_TIME_MS);
-        requireRange("--silence-timeout-ms", silenceTimeoutMs, 60, MAX_TIME_MS);
+        requireRange("--silence-timeout-ms", silenceTimeoutMs, 100, MAX_TIME_MS);
         requireRange("--client-timeout-ms", clientTimeoutsMs[0], 0, MAX_TIME_MS);
         requireRange("the second value of --client-timeout-ms", clientTimeoutsMs[1], clientTimeoutsMs[0], MAX_TIME_MS);
         requireRange("--duplicate-percent", duplicatePercent, 0, 100);
