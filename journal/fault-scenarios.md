@@ -1,0 +1,88 @@
+# Fault scenarios, the audit and the load generator
+
+## Problem
+
+The promises must hold on real processes, and the tools that check them must neither miss a violation nor invent one.
+All figures below are single runs on a 32-core machine that other builds and clusters kept at a load average of 50 to
+430. They show that a scenario works and roughly what it costs; they are not performance results.
+
+## Decisions
+
+- **The audit reads the origins twice.** The federation has no global snapshot. Auditing only an idle cluster would have
+  been simpler, but useless in operation. Ignoring recent records needs clocks that agree. Instead, what the first read
+  promises must be present, and what is present must be justified by the second read. For the same reason an overbooking
+  counts only the allocations listed both before and after the holds, and a hold must outlast 10 s of the audit itself.
+- **A damaged node is made the leader.** Every read goes to the leader, so an audit would never see a follower that
+  recovered wrongly. The scenario lets the third node fall behind and kills the leader, which leaves one electable node.
+  The domain has no majority while the third node restarts, so the latencies of these scenarios say nothing about the damage.
+- **A leaked hold is found by booking.** Besides listing holds, `leaked-holds` books the route to the last Mbps.
+- **Latency is reported, not required.** Only the promised 10 s is a limit, so that the scenarios also run on small machines.
+
+## Results
+
+Medium preset (12 domains, 36 nodes) at 600 calls/s; each row is the last run, and each ended in a clean audit. "Holds
+gone" counts from when every node answered again, and includes two or more listings of all domains.
+
+| Scenario | Holds gone, ms | Slowest request, ms | Other figures |
+| --- | --- | --- | --- |
+| `leaked-holds` | 1,595 | 8,180 | 20% of setups stalled at 96% fill; the last 36,357 Mbps were booked |
+| `charge-drift` | 917 | 2,601 | 19,549 answers checked |
+| `leader-kill` | 407 | 798 | 1,869 ms in an earlier run with a 3 s instead of a 5 s warm-up |
+| `leader-pause` | 429 | 1,769 | 979 ms on the small preset |
+| `leader-isolation` | 361 | 1,231 | |
+| `deposed-leader` | 472 | 1,646 | 40 calls queued at the paused leader |
+| `rolling-restart` | 962 | 2,316 | 12 restarts, no refusal |
+| `neighbour-cut` | 442 | 8,659 | 18 refusals, `unreachable` |
+| `neighbour-cut-one-way` | 354 | 8,503 | 42 refusals, `unreachable` |
+| `neighbour-flapping` | 439 | 1,985 | |
+| `transit-down`, small preset | 1,002 | 63,963 | 2 stalled holds after 15 s and after 60 s; no new feed refused |
+| `transit-down`, machine starved | 9,065 | 90,702 | 2,187 stalled holds at both times; 4,730 new feeds refused, none between 15 and 60 s |
+| `kill-all` | 1,396 | 8,888 | |
+| `torn-log-tail` | 625 | 3,828 | |
+| `corrupt-record` | 597 | 5,513 | The node recovered by itself |
+| `full-disk` | 630 | 8,192 | The leader stopped after 2.7 s |
+| `wiped-disk` | 803 | 5,693 | |
+| `rolled-back-disk` | 746 | 5,661 | |
+| `wiped-disk-worst-case` | 2,746 | 20,906 | |
+| `rolled-back-disk-worst-case` | 3,966 | 25,297 | |
+| `clock-ahead` | 653 | 7,594 | Default start off by 0 s |
+| `clock-behind` | 1,452 | 7,410 | Default start off by 1 s |
+
+`last-capacity`, 400 requests a round; time to the last answer over 20 rounds, after 5 for warm-up:
+
+| Policy | Hop delay | Median / slowest, ms | Sold | False refusals |
+| --- | --- | --- | --- | --- |
+| Backoff | 0 | 356 / 485 | 90% | 0 |
+| Backoff | 10 ms | 413 / 586 | 88% | 0 |
+| Priority | 0 | 278 / 464 | 91% | 0 |
+| Priority | 10 ms | 450 / 695 | 92% | 0 |
+| Backoff, machine starved | 0 | 440 / 905 | 86% | **26**; 409 refusals for `timeout` or `unreachable` |
+| Backoff, machine starved | 10 ms | 779 / 1,113 | 90% | 0 |
+
+The runs were minutes apart under different outside load, so they do not rank the policies.
+
+## Defects found
+
+1. **Election storms under CPU starvation (open).** Around two peaks of the load average, 430 and 270, ten runs failed:
+   `leaked-holds`, `charge-drift`, `rolling-restart`, `last-capacity`, `rolled-back-disk`, both worst cases, `clock-ahead`
+   and, twice, `clock-behind`. The logs show up to 30 elections per domain, about one every 1.5 s, mostly in the busiest
+   origin, with "Reconnecting to silent member" between them. The likely cause is that the 550 ms fetch timeout is fixed,
+   so each new leader is deposed while it works off the backlog. Domains then answered nothing for 30 s, and holds remained
+   for 12 and 29 s. The three of these runs that reached their audit had no violation. Every one of these scenarios
+   passed at a lower load, which does not make the defect go away: a timeout that grows after short terms is untried.
+2. **A paused or isolated leader stalled requests for the whole fault** (6.3 s, against 1 to 1.8 s afterwards). The stall
+   was gone after a pull that included "Fix three election defects"; the cause was not isolated. The scenarios had passed
+   nevertheless, because only refusals were checked. They now require answers while the fault lasts.
+3. **The generator fed the storms.** It resent every call each 300 ms while a domain had no leader: 201,258 resends for
+   36,129 calls. The timeout now grows with the call's age. It also polled every 20 ms for each call while no node was
+   reachable, and took a stall of its own event loop for a silent node.
+
+## Cost of the tools
+
+- The generator, against servers in another process and with a history, used 48 us of CPU per request at 20,000/s: 33 in
+  its four event loops, 8 for the history and 7 for the schedule. At 40,000/s and 60,000/s it fell behind, with only 1.3
+  to 2.3 cores of the saturated machine. **60,000/s is not demonstrated**; by those figures it needs about 3 cores.
+- Linux's scheduler autogroups give each session an equal share, and every node has its own session. On a saturated
+  machine the whole generator therefore gets about the CPU of one node, which shows as generator lag.
+- The audit checked 1,000,000 synthetic reservations with 5,000,000 charges, without HTTP and JSON, in 61 s of CPU and
+  a 2 GiB heap.
