@@ -19,7 +19,7 @@ take under 10 s on the full federation.
 `backup` sets `protectable` on the primary, which is part of the request's identity. Changing the cell between runs would
 give 422, so on 422 the booker repeats the request with the opposite flag. The ID exists by then, so this books nothing.
 
-A generator of file variants wrote 65 versions of a two-row schedule. 38 gave the same quotes, none was misread or
+A generator of file variants wrote 65 versions of a two-row schedule. 38 gave the expected result, none was misread or
 crashed, and 27 were rejected: 22 with deliberately invalid or missing content, and five with a code fence, a totals row, a
 units row, a currency sign in `gbps`, or no data rows. Skipping rows that do not parse would accept most of those five,
 but would also drop a mistyped feed silently.

@@ -149,6 +149,24 @@ class MatchDayIT {
     }
 
     @Test
+    void reportsUnansweredRowsAndBooksThemInTheNextRun() throws Exception {
+        Path file = writeSchedule(IntStream.range(0, 300)
+                .mapToObj(number -> "outage" + number + ",arena,studio,0.001," + TIMES)
+                .toArray(String[]::new));
+        Node onlyNode = cluster.awaitLeader("a");
+        cluster.pauseNode(onlyNode);
+        try {
+            CommandResult result = cluster.runCommand("book", file.toString(), "--timeout", "10");
+
+            assertThat(result.exitCode()).isEqualTo(2);
+            assertThat(result.stdout()).contains("256 unknown, 44 not_sent", "Run the same command again");
+        } finally {
+            cluster.resumeNode(onlyNode);
+        }
+        assertThat(runCommand(0, "book " + file).stdout()).contains("300 confirmed");
+    }
+
+    @Test
     void statementEqualsTheLedgersOfEachCarrier() throws Exception {
         Instant boundary = parseReservation(runCommand(0, "reserve billed --json --gbps 3.333" + FEED))
                 .createdAt()
