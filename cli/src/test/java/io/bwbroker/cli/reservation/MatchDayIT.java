@@ -33,9 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the booking desk's commands against real brokers. */
 class MatchDayIT {
-    private static final Instant START = Instant.now().truncatedTo(DAYS).plus(30, DAYS);
-    private static final String TIMES = START + "," + START.plus(2, HOURS);
-    private static final String FEED = " --source stadium --destination studio --duration 2h --start " + START;
+    private final Instant start = Instant.now().truncatedTo(DAYS).plus(30, DAYS);
+    private final String times = start + "," + start.plus(2, HOURS);
+    private final String feed = " --source stadium --destination studio --duration 2h --start " + start;
 
     private static TestCluster cluster;
 
@@ -54,20 +54,20 @@ class MatchDayIT {
 
     @Test
     void quotesReservesExtendsAndReleases() throws IOException {
-        assertThat(runCommand(0, "quote --gbps 2.5" + FEED).stdout()).contains("available", "24.00 EUR");
-        assertThat(runCommand(0, "reserve single --gbps 2.5" + FEED).stdout())
+        assertThat(runCommand(0, "quote --gbps 2.5" + feed).stdout()).contains("available", "24.00 EUR");
+        assertThat(runCommand(0, "reserve single --gbps 2.5" + feed).stdout())
                 .contains("s/jelvane/single: confirmed, scheduled", "sa, ab, bt", "24.00 EUR");
-        assertThat(runCommand(2, "reserve single --gbps 3" + FEED).stderr()).contains("422");
-        assertThat(runCommand(1, "reserve blocked --gbps 2.5 --diverse-from single" + FEED)
+        assertThat(runCommand(2, "reserve single --gbps 3" + feed).stderr()).contains("422");
+        assertThat(runCommand(1, "reserve blocked --gbps 2.5 --diverse-from single" + feed)
                         .stdout())
                 .contains("no_route");
-        assertThat(runCommand(1, "reserve cheap --gbps 2.5 --max-price 23.99" + FEED)
+        assertThat(runCommand(1, "reserve cheap --gbps 2.5 --max-price 23.99" + feed)
                         .stdout())
                 .contains("price");
 
         Reservation extension = parseReservation(runCommand(0, "reserve extra --extends single --duration 30m --json"));
 
-        assertThat(extension.start()).isEqualTo(START.plus(2, HOURS));
+        assertThat(extension.start()).isEqualTo(start.plus(2, HOURS));
         assertThat(runCommand(0, "release s/jelvane/extra").stdout()).contains("released", "credit");
         assertThat(runCommand(0, "list --state released").stdout())
                 .contains("s/jelvane/extra")
@@ -79,7 +79,7 @@ class MatchDayIT {
 
     @Test
     void booksADiversePairWhereTheShortestPathBlocksOne() throws IOException {
-        Path file = writeSchedule("pair,stadium,studio,6," + TIMES + ",yes");
+        Path file = writeSchedule("pair,stadium,studio,6," + times + ",yes");
 
         assertThat(runCommand(0, "book " + file + " --dry-run").stdout()).contains("2 available", "130.00 EUR");
         runCommand(2, "get pair");
@@ -90,7 +90,7 @@ class MatchDayIT {
                         parseReservation(runCommand(0, "get pair:backup --json"))
                                 .path()))
                 .containsExactlyInAnyOrder(List.of("sa", "ad", "de", "et"), List.of("sc", "cf", "fb", "bt"));
-        assertThat(runCommand(0, "book " + writeSchedule("pair,stadium,studio,6," + TIMES + ",no"))
+        assertThat(runCommand(0, "book " + writeSchedule("pair,stadium,studio,6," + times + ",no"))
                         .stdout())
                 .contains("1 confirmed");
     }
@@ -98,7 +98,7 @@ class MatchDayIT {
     @Test
     void summarizesRefusalsAndBooksNothingTwice() throws IOException {
         Path file = writeSchedule(
-                "f1,arena,studio,6," + TIMES, "f2,arena,studio,6," + TIMES, "f3,stadium,studio,11," + TIMES + ",yes");
+                "f1,arena,studio,6," + times, "f2,arena,studio,6," + times, "f3,stadium,studio,11," + times + ",yes");
 
         String summary = runCommand(1, "book " + file).stdout();
         String results = Files.readString(directory.resolve("schedule.results.csv"));
@@ -117,15 +117,15 @@ class MatchDayIT {
     @Test
     void booksNothingFromAnInvalidSchedule() throws IOException {
         Path file = writeSchedule(
-                "valid,stadium,studio,1," + TIMES,
-                "typo,stadium,studoi,1," + TIMES,
-                "past,stadium,studio,1," + START.minus(60, DAYS) + "," + START,
-                "far,stadium,studio,1," + START.plus(800, DAYS) + "," + START.plus(801, DAYS));
+                "valid,stadium,studio,1," + times,
+                "typo,stadium,studoi,1," + times,
+                "past,stadium,studio,1," + start.minus(60, DAYS) + "," + start,
+                "far,stadium,studio,1," + start.plus(800, DAYS) + "," + start.plus(801, DAYS));
 
         assertThat(runCommand(2, "book " + file).stderr())
                 .containsSubsequence("row 3: destination 'studoi'", "row 4: start", "past", "row 5: start", "3 errors");
 
-        String content = Files.readString(writeSchedule("valid,stadium,studio,1," + TIMES));
+        String content = Files.readString(writeSchedule("valid,stadium,studio,1," + times));
         assertThat(runCommand(2, "book " + file + " --results " + file).stderr())
                 .contains("is the schedule itself");
         assertThat(runCommand(2, "book " + file + " --results " + directory).stderr())
@@ -137,7 +137,7 @@ class MatchDayIT {
     @Test
     void booksEveryRowWhileTheOriginsLeaderIsPaused() throws Exception {
         Path file = writeSchedule(IntStream.range(0, 200)
-                .mapToObj(number -> "paused" + number + ",stadium,studio,1," + TIMES)
+                .mapToObj(number -> "paused" + number + ",stadium,studio,1," + times)
                 .toArray(String[]::new));
         Node leader = cluster.awaitLeader("s");
         cluster.pauseNode(leader);
@@ -151,7 +151,7 @@ class MatchDayIT {
     @Test
     void reportsUnansweredRowsAndBooksThemInTheNextRun() throws Exception {
         Path file = writeSchedule(IntStream.range(0, 300)
-                .mapToObj(number -> "outage" + number + ",arena,studio,0.001," + TIMES)
+                .mapToObj(number -> "outage" + number + ",arena,studio,0.001," + times)
                 .toArray(String[]::new));
         Node onlyNode = cluster.awaitLeader("a");
         cluster.pauseNode(onlyNode);
@@ -168,7 +168,7 @@ class MatchDayIT {
 
     @Test
     void statementEqualsTheLedgersOfEachCarrier() throws Exception {
-        Instant boundary = parseReservation(runCommand(0, "reserve billed --json --gbps 3.333" + FEED))
+        Instant boundary = parseReservation(runCommand(0, "reserve billed --json --gbps 3.333" + feed))
                 .createdAt()
                 .plus(1, SECONDS);
         // The credit must fall into the period after that of its charge.
