@@ -76,6 +76,10 @@ The runs were minutes apart under different outside load, so they do not rank th
 3. **The generator fed the storms.** It resent every call each 300 ms while a domain had no leader: 201,258 resends for
    36,129 calls. The timeout now grows with the call's age. It also polled every 20 ms for each call while no node was
    reachable, and took a stall of its own event loop for a silent node.
+4. **`leader-kill` on the full federation failed (open).** At 3,000 calls/s on cold nodes, with other work on the machine,
+   429s began in the first 10 s and the federation never caught up: for 90 s it confirmed about 1,400/s and refused
+   about 1,000/s, mostly for `timeout`, while d35 reached term 61 and no other domain passed term 9. The scenario ended
+   before its audit. An earlier attempt was stopped without a result after 170 s.
 
 ## Cost of the tools
 

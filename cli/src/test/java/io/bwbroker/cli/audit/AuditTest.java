@@ -22,7 +22,7 @@ import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.OperatorClient.LinkLoad;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -190,7 +190,7 @@ class AuditTest {
 
     @Test
     void acceptsMissingAllocationOfEndedReservation() throws InterruptedException {
-        federation.confirmReservation("ended", START.minus(Duration.ofDays(2)));
+        federation.confirmReservation("ended", Instant.parse("2020-03-07T19:45:00Z"));
         federation.transit.allocations.removeLast();
 
         assertThat(federation.runAudit().violations()).isEmpty();

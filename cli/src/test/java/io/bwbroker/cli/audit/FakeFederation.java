@@ -11,14 +11,13 @@ import io.bwbroker.client.Reservation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 
 /** The chain stadium, a, ab, b, bc, c, studio with correct records, in which b owns both links, and a bystander d. */
 final class FakeFederation {
     static final String CUSTOMER = "jelvane";
-    static final Instant START = Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
+    static final Instant START = Instant.parse("2100-03-06T19:45:00Z");
     static final Instant END = START.plusSeconds(3_600);
     static final long MBPS = 5_000;
 
