@@ -158,7 +158,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onSignal(String neighbourId, Signal signal) {
-        runAsLeader(leader -> leader.coordinator.getParticipant().onSignal(neighbourId, signal));
+        // The hottest call, so it allocates no lambda for runAsLeader.
+        Leadership leader = leadership;
+        if (leader != null) {
+            leader.coordinator.getParticipant().onSignal(neighbourId, signal);
+            leader.context.scheduler().runTasks();
+        }
     }
 
     @Override

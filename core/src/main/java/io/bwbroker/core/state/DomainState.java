@@ -38,6 +38,31 @@ public final class DomainState {
     /** The version of log entries and of the store's rows. */
     public static final int FORMAT_VERSION = 1;
 
+    /** The change that a record makes to the hold table and to the two loads of a hold's links: 1, 0 or -1 each. */
+    private enum Transition {
+        PLACE(1, 1, 0),
+        ABORT(-1, -1, 0),
+        COMMIT(-1, 0, 1),
+        RELEASE(0, -1, -1);
+
+        final int holdSign;
+        final int totalSign;
+        final int committedSign;
+
+        Transition(int holdSign, int totalSign, int committedSign) {
+            this.holdSign = holdSign;
+            this.totalSign = totalSign;
+            this.committedSign = committedSign;
+        }
+    }
+
+    private record Reversal(DomainState state, Hold hold, Transition transition) implements Runnable {
+        @Override
+        public void run() {
+            state.changeTables(hold, transition, -1);
+        }
+    }
+
     private final String domainId;
     private final Consumer<DomainConfig> configListener;
     private final Transaction.Direct committedTransaction;
@@ -122,8 +147,7 @@ public final class DomainState {
         switch (record.getRecordCase()) {
             case HOLD -> applyHold(record.getHold(), transaction);
             case COMMIT -> applyCommit(record.getCommit(), transaction);
-            case ABORT_HOLD ->
-                addTotalLoad(removeHold(record.getAbortHold(), transaction).getAllocation(), -1, transaction);
+            case ABORT_HOLD -> resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
             case COMPLETE_RESERVATION -> completeReservation(record.getCompleteReservation(), transaction);
@@ -154,13 +178,11 @@ public final class DomainState {
         links.setCapacities(config.getMessage());
         links.prune(header.getHorizonS());
         new History(store).scanAllocations(header.getHorizonS(), allocation -> {
-            links.addCommittedLoad(allocation, 1);
-            links.addTotalLoad(allocation, 1);
+            links.addLoad(allocation, 1, 1);
             return true;
         });
         store.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
-            holds.add(hold);
-            links.addTotalLoad(hold.getAllocation(), 1);
+            changeTables(hold, Transition.PLACE, 1);
             return true;
         });
         store.scan(
@@ -176,19 +198,15 @@ public final class DomainState {
     }
 
     private void applyHold(Hold hold, Transaction transaction) {
-        long seq = hold.getDecision().getSeq();
         links.checkRoom(hold.getAllocation());
-        addTotalLoad(hold.getAllocation(), 1, transaction);
-        holds.add(hold);
-        transaction.onRollback(() -> holds.remove(seq));
-        transaction.insert(Table.HOLD.createKey(seq), hold);
+        applyTransition(hold, Transition.PLACE, transaction);
+        transaction.insert(Table.HOLD.createKey(hold.getDecision().getSeq()), hold);
         insertDecision(hold.getDecision(), transaction);
     }
 
     private void applyCommit(CommitRecord commit, Transaction transaction) {
-        Hold hold = removeHold(commit.getHoldSeq(), transaction);
+        Hold hold = resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
         Allocation allocation = hold.getAllocation();
-        addCommittedLoad(allocation, 1, transaction);
         long seq = header.getChargeCount() + 1;
         header.setChargeCount(seq);
         transaction.insert(
@@ -214,8 +232,7 @@ public final class DomainState {
 
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
-        addCommittedLoad(hold.getAllocation(), -1, transaction);
-        addTotalLoad(hold.getAllocation(), -1, transaction);
+        applyTransition(hold, Transition.RELEASE, transaction);
         header.setCreditCount(checkNextSeq("credit", release.getCredit().getSeq(), header.getCreditCount()));
         transaction.insert(Table.CREDIT.createKey(header.getCreditCount()), release.getCredit());
         transaction.delete(StoreKeys.createAllocationKey(
@@ -279,9 +296,9 @@ public final class DomainState {
         return reservation == null ? openReservations.remove(key) : openReservations.put(key, reservation);
     }
 
-    private Hold removeHold(long seq, Transaction transaction) {
-        Hold hold = holds.remove(seq);
-        transaction.onRollback(() -> holds.add(hold));
+    private Hold resolveHold(long seq, Transition transition, Transaction transaction) {
+        Hold hold = holds.get(seq);
+        applyTransition(hold, transition, transaction);
         transaction.delete(Table.HOLD.createKey(seq));
         return hold;
     }
@@ -291,14 +308,19 @@ public final class DomainState {
         transaction.insert(Table.DECISION.createKey(decision.getSeq()), decision);
     }
 
-    private void addTotalLoad(Allocation allocation, int sign, Transaction transaction) {
-        links.addTotalLoad(allocation, sign);
-        transaction.onRollback(() -> links.addTotalLoad(allocation, -sign));
+    private void applyTransition(Hold hold, Transition transition, Transaction transaction) {
+        changeTables(hold, transition, 1);
+        transaction.onRollback(new Reversal(this, hold, transition));
     }
 
-    private void addCommittedLoad(Allocation allocation, int sign, Transaction transaction) {
-        links.addCommittedLoad(allocation, sign);
-        transaction.onRollback(() -> links.addCommittedLoad(allocation, -sign));
+    /** {@code direction} is 1 to make the transition and -1 to revert it. */
+    private void changeTables(Hold hold, Transition transition, int direction) {
+        if (transition.holdSign == direction) {
+            holds.add(hold);
+        } else if (transition.holdSign == -direction) {
+            holds.remove(hold);
+        }
+        links.addLoad(hold.getAllocation(), direction * transition.totalSign, direction * transition.committedSign);
     }
 
     private static long checkNextSeq(String kind, long seq, long count) {

@@ -30,12 +30,16 @@ public final class HoldTable {
         addUsage(hold, 1);
     }
 
-    Hold remove(long seq) {
-        Hold hold = holdsBySeq.remove(seq);
+    void remove(Hold hold) {
+        holdsBySeq.remove(hold.getDecision().getSeq());
+        addUsage(hold, -1);
+    }
+
+    Hold get(long seq) {
+        Hold hold = holdsBySeq.get(seq);
         if (hold == null) {
             throw new IllegalStateException("no hold with seq=" + seq);
         }
-        addUsage(hold, -1);
         return hold;
     }
 

@@ -44,10 +44,10 @@ public final class LinkTable {
 
     /** Returns whether {@code allocation} fits beside the committed load and the holds, less {@code ignored}. */
     public boolean hasRoom(Allocation allocation, List<Allocation> ignored) {
-        ignored.forEach(other -> addTotalLoad(other, -1));
+        ignored.forEach(other -> addLoad(other, -1, 0));
         boolean room = allocation.getLinksList().stream()
                 .allMatch(linkId -> getFreeMbps(linkId, allocation) >= allocation.getMbps());
-        ignored.forEach(other -> addTotalLoad(other, 1));
+        ignored.forEach(other -> addLoad(other, 1, 0));
         return room;
     }
 
@@ -62,20 +62,13 @@ public final class LinkTable {
         }
     }
 
-    /** {@code sign} is 1 to add the allocation and -1 to remove it. */
-    void addTotalLoad(Allocation allocation, int sign) {
-        for (String linkId : allocation.getLinksList()) {
-            getCalendar(linkId)
-                    .getTotal()
-                    .add(allocation.getStartS(), allocation.getEndS(), sign * allocation.getMbps());
-        }
-    }
-
-    void addCommittedLoad(Allocation allocation, int sign) {
-        for (String linkId : allocation.getLinksList()) {
-            getCalendar(linkId)
-                    .getCommitted()
-                    .add(allocation.getStartS(), allocation.getEndS(), sign * allocation.getMbps());
+    /** Each sign is 1 to add the allocation to that load, -1 to remove it, or 0. */
+    void addLoad(Allocation allocation, int totalSign, int committedSign) {
+        for (int i = 0; i < allocation.getLinksCount(); i++) {
+            LinkCalendar calendar = getCalendar(allocation.getLinks(i));
+            calendar.getTotal().add(allocation.getStartS(), allocation.getEndS(), totalSign * allocation.getMbps());
+            calendar.getCommitted()
+                    .add(allocation.getStartS(), allocation.getEndS(), committedSign * allocation.getMbps());
         }
     }
 

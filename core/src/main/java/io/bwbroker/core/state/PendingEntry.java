@@ -106,7 +106,9 @@ public final class PendingEntry implements Transaction {
             }
         }
         committed = true;
-        commitActions.forEach(Runnable::run);
+        for (int i = 0; i < commitActions.size(); i++) {
+            commitActions.get(i).run();
+        }
         // A hold refers to its entry for as long as it lives.
         writes.clear();
         records.clear();

@@ -130,8 +130,10 @@ final class Database implements AutoCloseable {
     /** Returns null if the answer needs a disk read. */
     @Nullable
     Lookup lookUpInMemory(byte[] key) {
+        // Most keys are new, and the call without a holder costs a fraction of the other, which looks up classes by
+        // name.
         Holder<byte[]> value = new Holder<>();
-        if (!callNative(() -> rocks.keyMayExist(key, value))) {
+        if (!callNative(() -> rocks.keyMayExist(key, null) && rocks.keyMayExist(key, value))) {
             return Lookup.ABSENT;
         }
         return value.getValue() == null ? null : new Lookup(value.getValue());
