@@ -126,8 +126,9 @@ final class ClusterStartup {
         for (NodeConfig config : configs) {
             initializeExternalDataDirectory(config);
         }
-        for (Node node : downNodes) {
-            startedNodes.put(node.id(), cluster.launchNode(node));
+        if (!downNodes.isEmpty()) {
+            cluster.launchNodes(downNodes)
+                    .forEach(started -> startedNodes.put(started.node().id(), started));
         }
         return !downNodes.isEmpty();
     }
@@ -170,7 +171,7 @@ final class ClusterStartup {
 
     private void killStartedNodes() throws InterruptedException {
         NodeProcesses.killProcesses(startedNodes.values().stream()
-                .map(node -> node.process().toHandle())
+                .flatMap(node -> node.process().stream())
                 .toList());
     }
 }

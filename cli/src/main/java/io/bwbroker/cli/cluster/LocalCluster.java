@@ -133,7 +133,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the process of {@code node}, which must be down, and does not wait until it is ready. */
     public ProcessHandle startNode(Node node) throws IOException {
-        return launchNode(node).process().toHandle();
+        StartedNode started = launchNodes(List.of(node)).getFirst();
+        started.checkRunning();
+        return started.process().orElseThrow();
     }
 
     /** Sends SIGKILL to those of {@code nodes} that run, and returns once they have exited. */
@@ -194,13 +196,16 @@ public final class LocalCluster implements AutoCloseable {
         probesByDomain.values().forEach(DomainProbe::close);
     }
 
-    synchronized StartedNode launchNode(Node node) throws IOException {
+    synchronized List<StartedNode> launchNodes(List<Node> nodes) throws IOException {
         if (isClosed) {
-            throw new CommandException("node " + node.id() + " was not started, because the command is ending");
+            throw new CommandException("no node was started, because the command is ending");
         }
-        StartedNode startedNode = StartedNode.startNode(node);
-        launchedProcesses.put(node.id(), startedNode.process().toHandle());
-        return startedNode;
+        List<StartedNode> startedNodes = StartedNode.startNodes(nodes);
+        for (StartedNode started : startedNodes) {
+            started.process()
+                    .ifPresent(process -> launchedProcesses.put(started.node().id(), process));
+        }
+        return startedNodes;
     }
 
     List<DomainProbe> listProbes() {

@@ -23,13 +23,28 @@ public final class NodeJvm {
     private static final List<String> COMMON_FLAGS = List.of(
             "-XX:+UseCompactObjectHeaders",
             "-XX:-UsePerfData",
+            // The default makes every node stop for a full collection during its first burst.
+            "-XX:MetaspaceSize=128m",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
 
     /** For many nodes on one machine, where every compiler and collector thread is paid for by all of them. */
-    private static final List<String> SHARED_MACHINE_FLAGS =
-            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-Xms24m", "-Xmx512m");
+    private static final List<String> SHARED_MACHINE_FLAGS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=2",
+            // Compiles after 8 calls rather than 200, so that a cold node leaves the interpreter within a few setups.
+            "-XX:Tier0InvokeNotifyFreqLog=3",
+            "-XX:Tier0BackedgeNotifyFreqLog=7",
+            "-XX:Tier3InvocationThreshold=8",
+            "-XX:Tier3MinInvocationThreshold=4",
+            "-XX:Tier3CompileThreshold=200",
+            // The old generation costs memory only as it fills, and growing it takes a full collection.
+            "-Xms80m",
+            "-Xmn14m",
+            "-XX:MaxTenuringThreshold=1",
+            "-Xmx512m");
 
     private static final List<String> DEDICATED_MACHINE_FLAGS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");

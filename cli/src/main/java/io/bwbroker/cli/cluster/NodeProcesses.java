@@ -2,8 +2,10 @@ package io.bwbroker.cli.cluster;
 
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.Main;
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -11,7 +13,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * Starts, finds and signals node processes. A node is identified by the configuration file on its command line and
@@ -34,18 +36,36 @@ final class NodeProcesses {
 
     private NodeProcesses() {}
 
-    /** The process is detached from the terminal and the pipes of this one, and appends its output to its log file. */
-    static Process startProcess(ClusterManifest.Node node) throws IOException {
-        List<String> command = new ArrayList<>(List.of(IS_LINUX ? "setsid" : "nohup"));
-        command.addAll(node.command());
-        File logFile = new File(node.logFile());
-        ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(logFile.getParentFile())
-                .redirectInput(new File("/dev/null"))
-                .redirectOutput(Redirect.appendTo(logFile))
-                .redirectErrorStream(true);
+    /**
+     * Starts the nodes detached from the terminal and the pipes of this process, each appending to its log file, and
+     * returns their processes in order; one that has already exited is empty. They share one new session, because Linux
+     * gives each session an equal share of a busy machine: a session per node would starve every client.
+     */
+    static List<Optional<ProcessHandle>> startProcesses(List<ClusterManifest.Node> nodes) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(IS_LINUX ? "setsid" : "nohup", "sh").redirectErrorStream(true);
         NodeJvm.ENVIRONMENT.forEach(builder.environment()::putIfAbsent);
-        return builder.start();
+        Process shell = builder.start();
+        try (Writer script = shell.outputWriter()) {
+            for (ClusterManifest.Node node : nodes) {
+                String command =
+                        node.command().stream().map(NodeProcesses::quoteWord).collect(Collectors.joining(" "));
+                script.write("cd " + quoteWord(new File(node.logFile()).getParent()) + "; " + command + " </dev/null >>"
+                        + quoteWord(node.logFile()) + " 2>&1 & echo $!\n");
+            }
+        }
+        try (BufferedReader output = shell.inputReader()) {
+            List<String> lines = output.lines().toList();
+            if (lines.size() != nodes.size()) {
+                throw new CommandException("cannot start the nodes: " + String.join(" ", lines));
+            }
+            return lines.stream()
+                    .map(pid -> ProcessHandle.of(Long.parseLong(pid)))
+                    .toList();
+        }
+    }
+
+    private static String quoteWord(String word) {
+        return "'" + word.replace("'", "'\\''") + "'";
     }
 
     /**
