@@ -1,9 +1,11 @@
 package io.bwbroker.core;
 
-import static io.bwbroker.core.LocalFederation.START_S;
+import static io.bwbroker.core.warmup.LocalFederation.START_S;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.bwbroker.core.warmup.LocalFederation;
+import io.bwbroker.core.warmup.SampleConfigs;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.ConfigChange;
@@ -105,7 +107,7 @@ class BrokerTest {
 
     @Test
     void extendsWithoutAGapAndRoutesABackupApart() {
-        Reservation primary = reserve("primary", createRequest(TestConfigs.CAPACITY_MBPS));
+        Reservation primary = reserve("primary", createRequest(SampleConfigs.CAPACITY_MBPS));
         Reservation extension = reserve(
                 "extra",
                 ReservationRequest.newBuilder().setExtendedRequestId("primary").setDurationS(60));
@@ -127,7 +129,7 @@ class BrokerTest {
 
     @Test
     void releaseFreesCapacityAndWritesOneCreditPerDomain() {
-        reserve("r", createRequest(TestConfigs.CAPACITY_MBPS));
+        reserve("r", createRequest(SampleConfigs.CAPACITY_MBPS));
         assertThat(setCapacity("b", "b.z", 9999).toString()).contains("CONFLICT");
         federation.advanceTime(900_000);
         for (int i = 0; i < 2; i++) {

@@ -3,6 +3,7 @@ package io.bwbroker.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.core.Broker;
 import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.warmup.WarmUp;
 import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.ApiServer;
 import io.bwbroker.node.config.NodeConfig;
@@ -49,6 +50,7 @@ final class Node {
     private final Consumer<Throwable> fatalErrorHandler;
     private final ManualIoEventLoop eventLoop =
             new ManualIoEventLoop(Thread.currentThread(), Transports.createIoHandlerFactory());
+    private final Executor worker = createWorker();
     private final ReplicaDirectory directory;
     private final PeerNetwork peers;
     private final NodeEnvironment environment;
@@ -63,7 +65,7 @@ final class Node {
     Node(NodeConfig config, Properties properties, Consumer<Throwable> fatalErrorHandler) {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
-        Executor worker = createWorker();
+
         NodeIdentity identity = NodeIdentity.load(config);
         directory = ReplicaDirectory.open(config.dataDir(), config.members().size(), this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
@@ -110,6 +112,7 @@ final class Node {
         awaitBind(peers.bind(), config.getLocalMember().peerPort());
         awaitBind(api.bind(), config.getLocalMember().apiPort());
         Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+        worker.execute(WarmUp::runSetups);
         LOGGER.info(
                 "event=started node={} url={}",
                 config.node(),

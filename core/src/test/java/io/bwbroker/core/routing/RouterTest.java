@@ -3,7 +3,7 @@ package io.bwbroker.core.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bwbroker.core.TestConfigs;
+import io.bwbroker.core.warmup.SampleConfigs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ class RouterTest {
 
     @Test
     void rejectsAPathThatIsNoLoopFreeChain() {
-        Topology topology = new Topology(TestConfigs.createDirectory("a-b", "a-b2", "c-d"));
+        Topology topology = new Topology(SampleConfigs.createDirectory("a-b", "a-b2", "c-d"));
         assertThatThrownBy(() -> topology.resolveRoute("path", "a", List.of("a.b", "a.b2")))
                 .hasMessageContaining("loop");
         assertThatThrownBy(() -> topology.resolveRoute("path", "a", List.of("c.d")))
@@ -69,6 +69,6 @@ class RouterTest {
     }
 
     private static Router createRouter(String... links) {
-        return new Router(new Topology(TestConfigs.createDirectory(links)), "a");
+        return new Router(new Topology(SampleConfigs.createDirectory(links)), "a");
     }
 }

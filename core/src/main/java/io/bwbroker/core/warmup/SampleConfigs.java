@@ -1,4 +1,4 @@
-package io.bwbroker.core;
+package io.bwbroker.core.warmup;
 
 import io.bwbroker.core.config.Tokens;
 import io.bwbroker.proto.Credential;
@@ -9,15 +9,16 @@ import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Pricing;
+import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Terms;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Builds directories and configurations from a short description of the links. */
-public final class TestConfigs {
+public final class SampleConfigs {
     public static final long CAPACITY_MBPS = 10_000;
 
-    private TestConfigs() {}
+    private SampleConfigs() {}
 
     /**
      * Each link is "a-b", or "a>b" if it is one-way, is named "a.b", and is owned by a. Each domain d has the sites
@@ -28,8 +29,8 @@ public final class TestConfigs {
         for (String link : links) {
             String a = link.substring(0, 1);
             String b = link.substring(2, 3);
-            domains.computeIfAbsent(b, TestConfigs::createDescriptor);
-            domains.computeIfAbsent(a, TestConfigs::createDescriptor)
+            domains.computeIfAbsent(b, SampleConfigs::createDescriptor);
+            domains.computeIfAbsent(a, SampleConfigs::createDescriptor)
                     .addLinks(Link.newBuilder()
                             .setId(a + "." + link.substring(2))
                             .setA(a)
@@ -46,7 +47,8 @@ public final class TestConfigs {
         DomainConfig.Builder config = DomainConfig.newBuilder()
                 .setDirectory(directory)
                 .setTerms(Terms.newBuilder()
-                        .setPricing(Pricing.newBuilder().setSetupFeeMicros(100).setMicrosPerGbpsHour(1000)))
+                        .setPricing(Pricing.newBuilder().setSetupFeeMicros(100).setMicrosPerGbpsHour(1000))
+                        .addRefundTiers(RefundTier.newBuilder().setRefundPercent(100)))
                 .addCredentials(Credential.newBuilder().setId("operator").setTokenSha256(Tokens.hashToken("secret")));
         own.getLinksList()
                 .forEach(link -> config.addCapacities(

@@ -1,0 +1,55 @@
+package io.bwbroker.cli.cluster;
+
+import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.bench.Call;
+import io.bwbroker.cli.bench.LoadClient;
+import io.bwbroker.cli.bench.RetryPolicy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+
+/**
+ * Sends quotes through a federation that has just started. They hold and record nothing, but have each leader compile its
+ * HTTP, signalling and replication code before the first burst. See journal/cold-start.md.
+ */
+final class FederationWarmUp {
+    private static final int ROUND_COUNT = 12;
+    private static final int QUOTES_PER_SITE_DOMAIN = 2;
+    private static final RetryPolicy POLICY = new RetryPolicy(false, false, 100, 2000, 0, 0, 0, 0, 5000);
+
+    private FederationWarmUp() {}
+
+    /** Does nothing unless there are two sites and a customer with a token in every domain. */
+    static void sendQuotes(Path directory, ClusterManifest manifest) throws InterruptedException {
+        List<String> sites = manifest.domains().stream()
+                .flatMap(domain -> domain.sites().stream())
+                .toList();
+        Optional<String> customer = new Connection(directory, null)
+                .listCustomers().stream()
+                        .filter(name -> manifest.domains().stream()
+                                .allMatch(domain -> domain.customerTokens().containsKey(name)))
+                        .findFirst();
+        if (sites.size() < 2 || customer.isEmpty()) {
+            return;
+        }
+        Random random = new Random(1);
+        try (LoadClient client = new LoadClient(new Connection(directory, customer.get()), POLICY, null)) {
+            client.awaitConnections();
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                List<Call> calls = new ArrayList<>();
+                for (ClusterManifest.Domain domain : manifest.domains()) {
+                    for (int i = 0;
+                            i < QUOTES_PER_SITE_DOMAIN && !domain.sites().isEmpty();
+                            i++) {
+                        String body = "{\"source\":\"" + domain.sites().getFirst() + "\",\"destination\":\""
+                                + sites.get(random.nextInt(sites.size())) + "\",\"mbps\":1,\"duration_s\":60}";
+                        calls.add(new Call(Call.Kind.QUOTE, domain.id(), "", body));
+                    }
+                }
+                client.sendCalls(calls);
+            }
+        }
+    }
+}
