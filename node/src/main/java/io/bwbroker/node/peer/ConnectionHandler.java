@@ -1,7 +1,7 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.node.network.TlsSocket;
 import io.bwbroker.node.security.PeerName;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
@@ -24,16 +25,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Two nodes may dial each other at once. The one with the lower name is the arbiter: the other sends HELLO on each
  * connection, and the arbiter answers only on the one that it keeps.
  */
-final class ConnectionHandler extends ChannelInboundHandlerAdapter implements FrameDecoder.Handler {
+final class ConnectionHandler extends ChannelInboundHandlerAdapter implements TlsSocket.Listener, FrameDecoder.Handler {
     static final int PROTOCOL_VERSION = 1;
     static final long HANDSHAKE_TIMEOUT_MS = 5000;
     private static final int MAX_HELLO_BYTES = 64;
 
     private final Connector connector;
     private final Channel channel;
+    private final FrameDecoder decoder = new FrameDecoder(this);
     /** Known from the start on an outgoing connection, and after TLS on an incoming one. */
     private @Nullable PeerEndpoint endpoint;
 
+    private @Nullable X509Certificate certificate;
     private @Nullable PeerConnection connection;
     private @Nullable Future<?> handshakeTimeout;
     private long openTimeNs;
@@ -48,6 +51,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
     @Override
     public void channelActive(ChannelHandlerContext context) {
         openTimeNs = System.nanoTime();
+        channel.closeFuture().addListener(_ -> channel.eventLoop().execute(this::handleClose));
         handshakeTimeout = context.executor()
                 .schedule(
                         () -> failConnection(
@@ -68,7 +72,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
     }
 
     private void authorizePeer() throws IOException, CertificateException {
-        X509Certificate certificate = (X509Certificate)
+        certificate = (X509Certificate)
                 channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates()[0];
         PeerName name = connector.authenticate(certificate);
         PeerEndpoint namedEndpoint = connector.findEndpoint(name);
@@ -79,11 +83,26 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
             throw new CertificateException("expected " + endpoint.getName() + ", but reached " + name);
         }
         endpoint = namedEndpoint;
+        TlsSocket.open(channel, this);
+    }
+
+    @Override
+    public void onOpen(TlsSocket socket) {
+        PeerEndpoint peer = Objects.requireNonNull(endpoint);
         connection = new PeerConnection(
-                channel, certificate, openTimeNs, endpoint.getLimits().maxBufferedBytes());
-        if (!connector.isArbiterFor(name)) {
+                channel,
+                socket,
+                Objects.requireNonNull(certificate),
+                openTimeNs,
+                peer.getLimits().maxBufferedBytes());
+        if (!connector.isArbiterFor(peer.getName())) {
             sendHello(connection);
         }
+    }
+
+    @Override
+    public void onData(ByteBuffer data) throws IOException {
+        decoder.decode(data);
     }
 
     @Override
@@ -92,7 +111,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
     }
 
     @Override
-    public void onFrame(FrameType type, ByteBuf payload) throws IOException {
+    public void onFrame(FrameType type, byte[] payload) throws IOException {
         if (!channel.isOpen()) {
             return;
         }
@@ -103,20 +122,20 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
             if (established) {
                 endpoint.getListener().onFrame(connection, type, payload);
             } else {
-                handleHello(type, payload, endpoint, connection);
+                handleHello(type, ByteBuffer.wrap(payload), endpoint, connection);
             }
         } catch (RuntimeException | Error defect) {
             connector.reportFatalError(defect);
         }
     }
 
-    private void handleHello(FrameType type, ByteBuf payload, PeerEndpoint endpoint, PeerConnection connection)
+    private void handleHello(FrameType type, ByteBuffer payload, PeerEndpoint endpoint, PeerConnection connection)
             throws ProtocolException {
         if (type != FrameType.HELLO) {
             throw new ProtocolException("the first frame is " + type + " instead of HELLO");
         }
         FrameDecoder.checkLength(type, payload, Integer.BYTES);
-        int version = payload.readInt();
+        int version = payload.getInt();
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolException("the peer speaks protocol version " + version + ", not " + PROTOCOL_VERSION);
         }
@@ -137,8 +156,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
     }
 
     private static void sendHello(PeerConnection connection) {
-        connection.sendFrame(
-                connection.createFrame(FrameType.HELLO, Integer.BYTES).writeInt(PROTOCOL_VERSION));
+        connection.sendFrame(FrameType.HELLO, ByteBuffer.allocate(Integer.BYTES).putInt(0, PROTOCOL_VERSION));
     }
 
     private void endHandshake() {
@@ -148,8 +166,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Fr
         connector.endHandshake(channel);
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    private void handleClose() {
         endHandshake();
         if (established) {
             try {

@@ -101,8 +101,7 @@ final class Connector {
         // Signing and certificate verification run on the worker, so many handshakes at once do not delay Raft.
         SslHandler tls = context.newHandler(channel.alloc(), worker);
         tls.setHandshakeTimeoutMillis(0);
-        ConnectionHandler handler = new ConnectionHandler(this, channel, dialledEndpoint);
-        channel.pipeline().addLast(tls, new FrameDecoder(handler), handler);
+        channel.pipeline().addLast(tls, new ConnectionHandler(this, channel, dialledEndpoint));
     }
 
     void endHandshake(Channel channel) {

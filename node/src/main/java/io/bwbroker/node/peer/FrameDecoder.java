@@ -1,65 +1,76 @@
 package io.bwbroker.node.peer;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a stream into frames: a 32-bit payload length, an 8-bit type, and the payload. */
-final class FrameDecoder extends ByteToMessageDecoder {
+final class FrameDecoder {
     static final int HEADER_BYTES = Integer.BYTES + 1;
 
     interface Handler {
         /** Is called for every header, so a frame can change the limit of the next one. */
         int getMaxPayloadBytes();
 
-        /** {@code payload} is valid only during the call. An exception ends the decoding of the stream. */
-        void onFrame(FrameType type, ByteBuf payload) throws IOException;
+        /** The handler may keep {@code payload}. */
+        void onFrame(FrameType type, byte[] payload) throws IOException;
     }
 
     private final Handler handler;
-    private boolean failed;
+    private final byte[] header = new byte[HEADER_BYTES];
+    private FrameType type = FrameType.HELLO;
+    /** Is null while the header is incomplete. */
+    private byte @Nullable [] payload;
+    /** The received bytes of the incomplete header or payload. */
+    private int filledBytes;
 
     FrameDecoder(Handler handler) {
         this.handler = handler;
     }
 
-    static void checkLength(FrameType type, ByteBuf payload, int minimumBytes) throws ProtocolException {
-        if (payload.readableBytes() < minimumBytes) {
+    static void checkLength(FrameType type, ByteBuffer payload, int minimumBytes) throws ProtocolException {
+        if (payload.remaining() < minimumBytes) {
             throw new ProtocolException(
-                    type + " frame has " + payload.readableBytes() + " bytes instead of at least " + minimumBytes);
+                    type + " frame has " + payload.remaining() + " bytes instead of at least " + minimumBytes);
         }
     }
 
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-        if (!failed) {
-            try {
-                decodeFrame(input);
-            } catch (IOException e) {
-                failed = true;
-                context.fireExceptionCaught(e);
+    /** Consumes all of {@code input}. After an exception the decoder must not be used again. */
+    void decode(ByteBuffer input) throws IOException {
+        while (fillArray(payload == null ? header : payload, input)) {
+            byte[] completePayload = payload;
+            if (completePayload == null) {
+                decodeHeader();
+            } else {
+                payload = null;
+                handler.onFrame(type, completePayload);
             }
         }
-        if (failed) {
-            input.skipBytes(input.readableBytes());
-        }
     }
 
-    private void decodeFrame(ByteBuf input) throws IOException {
-        if (input.readableBytes() < HEADER_BYTES) {
-            return;
+    /** Returns whether {@code target} is complete. */
+    private boolean fillArray(byte[] target, ByteBuffer input) {
+        int byteCount = Math.min(target.length - filledBytes, input.remaining());
+        if (byteCount > 0) {
+            input.get(target, filledBytes, byteCount);
+            filledBytes += byteCount;
         }
-        long payloadBytes = input.getUnsignedInt(input.readerIndex());
+        if (filledBytes < target.length) {
+            return false;
+        }
+        filledBytes = 0;
+        return true;
+    }
+
+    private void decodeHeader() throws ProtocolException {
+        long payloadBytes = Integer.toUnsignedLong(Ints.fromBytes(header[0], header[1], header[2], header[3]));
         if (payloadBytes > handler.getMaxPayloadBytes()) {
             throw new ProtocolException(
                     "frame of " + payloadBytes + " bytes exceeds the limit of " + handler.getMaxPayloadBytes());
         }
-        FrameType type = FrameType.fromCode(input.getUnsignedByte(input.readerIndex() + Integer.BYTES));
-        if (input.readableBytes() >= HEADER_BYTES + payloadBytes) {
-            handler.onFrame(type, input.skipBytes(HEADER_BYTES).readSlice((int) payloadBytes));
-        }
+        type = FrameType.fromCode(Byte.toUnsignedInt(header[Integer.BYTES]));
+        payload = new byte[(int) payloadBytes];
     }
 }

@@ -4,8 +4,6 @@ import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.replication.GroupTransport;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -51,9 +49,7 @@ final class GroupConnections implements GroupTransport {
         }
         PeerConnection connection = findConnection(memberIndex);
         if (connection != null) {
-            connection.sendFrame(connection
-                    .createFrame(FrameType.GROUP_MESSAGE, message.remaining())
-                    .writeBytes(message.duplicate()));
+            connection.sendFrame(FrameType.GROUP_MESSAGE, message);
         }
     }
 
@@ -123,12 +119,12 @@ final class GroupConnections implements GroupTransport {
         }
 
         @Override
-        public void onFrame(PeerConnection connection, FrameType type, ByteBuf payload) throws ProtocolException {
+        public void onFrame(PeerConnection connection, FrameType type, byte[] payload) throws ProtocolException {
             if (type != FrameType.GROUP_MESSAGE) {
                 throw new ProtocolException(type + " frame on a connection between members");
             }
             if (listener != null) {
-                listener.onMessage(memberIndex, ByteBuffer.wrap(ByteBufUtil.getBytes(payload)));
+                listener.onMessage(memberIndex, ByteBuffer.wrap(payload));
             }
         }
     }

@@ -1,7 +1,7 @@
 package io.bwbroker.node.peer;
 
-import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 
 /** A connection to one node of a neighbour, with what that node last announced in a STATUS frame. */
 final class NeighbourConnection {
@@ -16,9 +16,9 @@ final class NeighbourConnection {
      * @param selectedTerm the receiver's leader term, if the sender has selected this connection for the session
      */
     record Status(int leaderTerm, int selectedTerm, boolean isReplyRequested) {
-        static Status decode(ByteBuf payload) throws ProtocolException {
+        static Status decode(ByteBuffer payload) throws ProtocolException {
             FrameDecoder.checkLength(FrameType.STATUS, payload, STATUS_BYTES);
-            return new Status(payload.readInt(), payload.readInt(), payload.readBoolean());
+            return new Status(payload.getInt(), payload.getInt(), payload.get() != 0);
         }
     }
 
@@ -43,11 +43,13 @@ final class NeighbourConnection {
     }
 
     void sendStatus(Status status) {
-        connection.sendFrame(connection
-                .createFrame(FrameType.STATUS, STATUS_BYTES)
-                .writeInt(status.leaderTerm())
-                .writeInt(status.selectedTerm())
-                .writeBoolean(status.isReplyRequested()));
+        connection.sendFrame(
+                FrameType.STATUS,
+                ByteBuffer.allocate(STATUS_BYTES)
+                        .putInt(status.leaderTerm())
+                        .putInt(status.selectedTerm())
+                        .put((byte) (status.isReplyRequested() ? 1 : 0))
+                        .flip());
     }
 
     void recordFrame() {

@@ -9,11 +9,10 @@ import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.SignalBatch;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class NeighbourDomain implements PeerEndpoint.Listener {
     private static final PeerEndpoint.Limits LIMITS = new PeerEndpoint.Limits(SignalWriter.MAX_BATCH_BYTES, 4 << 20);
     private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
+    private static final ByteBuffer EMPTY_PAYLOAD = ByteBuffer.allocate(0);
 
     /** No leader of the neighbour is known. */
     private static final Dialler.Schedule SEARCH_SCHEDULE = new Dialler.Schedule(0, 0, 100, 400);
@@ -125,7 +125,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         if (session != null && selected != null) {
             selected.closeIfSilent();
             if (!hasSentSinceTick) {
-                session.connection().sendFrame(session.connection().createFrame(FrameType.HEARTBEAT, 0));
+                session.connection().sendFrame(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
             }
             hasSentSinceTick = false;
             return;
@@ -153,11 +153,11 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     }
 
     @Override
-    public void onFrame(PeerConnection peerConnection, FrameType type, ByteBuf payload) throws IOException {
+    public void onFrame(PeerConnection peerConnection, FrameType type, byte[] payload) throws IOException {
         NeighbourConnection connection = Objects.requireNonNull(connections.get(peerConnection));
         connection.recordFrame();
         if (type == FrameType.STATUS) {
-            handleStatus(connection, Status.decode(payload));
+            handleStatus(connection, Status.decode(ByteBuffer.wrap(payload)));
             return;
         }
         if (session == null || session.connection() != peerConnection) {
@@ -166,12 +166,11 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         switch (type) {
             case HEARTBEAT -> {}
             case SIGNALS -> {
-                for (Signal signal :
-                        SignalBatch.parseFrom(ByteBufUtil.getBytes(payload)).getSignalsList()) {
+                for (Signal signal : SignalBatch.parseFrom(payload).getSignalsList()) {
                     owner.getListener().onSignal(domainId, signal);
                 }
             }
-            case REQUEST, RESPONSE, FAILURE -> session.requests().handleChunk(type, payload);
+            case REQUEST, RESPONSE, FAILURE -> session.requests().handleChunk(type, ByteBuffer.wrap(payload));
             default -> throw new ProtocolException(type + " frame on a connection between neighbours");
         }
     }

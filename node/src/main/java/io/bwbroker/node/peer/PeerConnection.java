@@ -1,27 +1,30 @@
 package io.bwbroker.node.peer;
 
-import io.netty.buffer.ByteBuf;
+import io.bwbroker.node.network.TlsSocket;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.WriteBufferWaterMark;
-import java.io.IOException;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.TimeUnit;
 
 /** The sending side of an authenticated connection. No method calls a listener. */
 final class PeerConnection {
     private final Channel channel;
+    private final TlsSocket socket;
+    private final byte[] header = new byte[FrameDecoder.HEADER_BYTES];
     private final X509Certificate certificate;
     private final long openTimeNs;
     private final int maxBufferedBytes;
 
     /** The connection is closed when a frame is sent while more than {@code maxBufferedBytes} are unwritten. */
-    PeerConnection(Channel channel, X509Certificate certificate, long openTimeNs, int maxBufferedBytes) {
+    PeerConnection(
+            Channel channel, TlsSocket socket, X509Certificate certificate, long openTimeNs, int maxBufferedBytes) {
         this.channel = channel;
+        this.socket = socket;
         this.certificate = certificate;
         this.openTimeNs = openTimeNs;
         this.maxBufferedBytes = maxBufferedBytes;
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxBufferedBytes, maxBufferedBytes));
     }
 
     Channel getChannel() {
@@ -43,25 +46,27 @@ final class PeerConnection {
 
     /** Returns whether half of the buffer limit is in use. */
     boolean isCongested() {
-        return channel.bytesBeforeUnwritable() < maxBufferedBytes / 2;
+        return socket.getQueuedBytes() > maxBufferedBytes / 2;
     }
 
-    /** Returns a frame with its header written. The caller writes exactly {@code payloadBytes} and sends it. */
-    ByteBuf createFrame(FrameType type, int payloadBytes) {
-        return channel.alloc()
-                .directBuffer(FrameDecoder.HEADER_BYTES + payloadBytes)
-                .writeInt(payloadBytes)
-                .writeByte(type.getCode());
-    }
-
-    /** Writes {@code frame} to the socket at once, and releases it. */
-    ChannelFuture sendFrame(ByteBuf frame) {
-        if (channel.isOpen() && channel.isWritable()) {
-            return channel.writeAndFlush(frame);
+    /** Writes the remaining bytes of {@code payload} to the socket at once, without modifying or retaining it. */
+    void sendFrame(FrameType type, ByteBuffer payload) {
+        if (socket.getQueuedBytes() > maxBufferedBytes) {
+            close();
+            return;
         }
-        frame.release();
-        close();
-        return channel.newFailedFuture(new IOException("the connection is closed or its send buffer is full"));
+        int payloadBytes = payload.remaining();
+        for (int index = 0; index < Integer.BYTES; index++) {
+            header[index] = (byte) (payloadBytes >>> (Byte.SIZE * (Integer.BYTES - 1 - index)));
+        }
+        header[Integer.BYTES] = (byte) type.getCode();
+        socket.write(header, payload);
+    }
+
+    /** Runs {@code task} once the kernel has accepted all earlier frames. At most one task may wait. */
+    void runAfterWrites(Runnable task) {
+        // A scheduled task, unlike a queued one, lets the event loop read its sockets first.
+        socket.runAfterWrites(() -> channel.eventLoop().schedule(task, 0, TimeUnit.NANOSECONDS));
     }
 
     /** The endpoint's listener is told later, from a task on the event loop. */
@@ -71,11 +76,11 @@ final class PeerConnection {
 
     /** Closes the socket without TLS's close_notify, which would wait for a peer that does not read. */
     static void closeChannel(Channel channel) {
-        ChannelHandlerContext firstContext = channel.pipeline().firstContext();
-        if (firstContext == null) {
+        ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+        if (tlsContext == null) {
             channel.close();
         } else {
-            firstContext.close();
+            tlsContext.close();
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.bwbroker.node.peer;
 
 import io.bwbroker.node.security.PeerName;
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -21,7 +20,7 @@ final class PeerEndpoint {
         void onDisconnected(PeerConnection connection);
 
         /** An {@link IOException} reports a malformed frame and closes the connection. Any other one is fatal. */
-        void onFrame(PeerConnection connection, FrameType type, ByteBuf payload) throws IOException;
+        void onFrame(PeerConnection connection, FrameType type, byte[] payload) throws IOException;
     }
 
     private final Connector connector;

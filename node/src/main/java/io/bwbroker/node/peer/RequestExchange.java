@@ -1,10 +1,10 @@
 package io.bwbroker.node.peer;
 
 import com.google.protobuf.ByteString;
-import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,14 +69,14 @@ final class RequestExchange {
         return call.response();
     }
 
-    void handleChunk(FrameType type, ByteBuf payload) throws ProtocolException {
+    void handleChunk(FrameType type, ByteBuffer payload) throws ProtocolException {
         FrameDecoder.checkLength(type, payload, CHUNK_HEADER_BYTES);
-        int requestId = payload.readInt();
-        boolean isLast = payload.readBoolean();
-        if (incomingContent.size() + payload.readableBytes() > Neighbours.MAX_REQUEST_BYTES) {
+        int requestId = payload.getInt();
+        boolean isLast = payload.get() != 0;
+        if (incomingContent.size() + payload.remaining() > Neighbours.MAX_REQUEST_BYTES) {
             throw new ProtocolException(type + " exceeds the limit of " + Neighbours.MAX_REQUEST_BYTES + " bytes");
         }
-        incomingContent = incomingContent.concat(ByteString.copyFrom(payload.nioBuffer()));
+        incomingContent = incomingContent.concat(ByteString.copyFrom(payload));
         if (isLast) {
             Message message = new Message(type, requestId, incomingContent);
             incomingContent = ByteString.EMPTY;
@@ -170,18 +170,12 @@ final class RequestExchange {
         if (isLast && message.type() != FrameType.REQUEST) {
             unansweredRequestCount--;
         }
-        ByteBuf frame = connection
-                .createFrame(message.type(), CHUNK_HEADER_BYTES + end - offset)
-                .writeInt(message.requestId())
-                .writeBoolean(isLast)
-                .writeBytes(message.content().substring(offset, end).asReadOnlyByteBuffer());
-        Runnable nextStep = isLast ? this::sendNextMessage : () -> sendChunk(end);
-        connection.sendFrame(frame).addListener(write -> {
-            // A scheduled task, unlike a queued one, lets the event loop read its sockets first.
-            if (write.isSuccess()) {
-                connection.getChannel().eventLoop().schedule(nextStep, 0, TimeUnit.NANOSECONDS);
-            }
-        });
+        ByteBuffer chunk = ByteBuffer.allocate(CHUNK_HEADER_BYTES + end - offset)
+                .putInt(message.requestId())
+                .put((byte) (isLast ? 1 : 0));
+        message.content().substring(offset, end).copyTo(chunk);
+        connection.sendFrame(message.type(), chunk.flip());
+        connection.runAfterWrites(isLast ? this::sendNextMessage : () -> sendChunk(end));
     }
 
     private void sendNextMessage() {

@@ -5,6 +5,7 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.SignalBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,8 +42,7 @@ final class SignalWriter {
     boolean flush() {
         boolean isSent = !signals.isEmpty() && !connection.isCongested();
         if (isSent) {
-            connection.sendFrame(
-                    connection.createFrame(FrameType.SIGNALS, batchBytes).writeBytes(serializeBatch()));
+            connection.sendFrame(FrameType.SIGNALS, ByteBuffer.wrap(serializeBatch()));
         }
         signals.clear();
         batchBytes = 0;

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
@@ -34,9 +32,9 @@ class FrameDecoderTest {
         }
 
         @Override
-        public void onFrame(FrameType type, ByteBuf payload) {
-            assertThat(payload.readableBytes()).isLessThanOrEqualTo(MAX_PAYLOAD_BYTES);
-            frames.writeBytes(RawPeer.encodeFrame(type, ByteBufUtil.getBytes(payload)));
+        public void onFrame(FrameType type, byte[] payload) {
+            assertThat(payload.length).isLessThanOrEqualTo(MAX_PAYLOAD_BYTES);
+            frames.writeBytes(RawPeer.encodeFrame(type, payload));
         }
     }
 
@@ -75,24 +73,23 @@ class FrameDecoderTest {
     @Example
     void rejectsOversizedFrameFromItsHeader() {
         for (int length : new int[] {MAX_PAYLOAD_BYTES + 1, Integer.MAX_VALUE, -1}) {
-            EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(new RecordingHandler()));
+            FrameDecoder decoder = new FrameDecoder(new RecordingHandler());
 
-            assertThatThrownBy(() -> channel.writeInbound(
-                            Unpooled.buffer().writeInt(length).writeByte(1)))
+            assertThatThrownBy(() -> decoder.decode(
+                            ByteBuffer.allocate(5).putInt(length).put((byte) 1).flip()))
                     .isInstanceOf(ProtocolException.class);
         }
     }
 
     private static byte[] decodeStream(byte[] stream, int fragmentBytes) {
         RecordingHandler handler = new RecordingHandler();
-        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder(handler));
-        for (int offset = 0; offset < stream.length; offset += fragmentBytes) {
-            Throwable failure = channel.writeOneInbound(
-                            Unpooled.copiedBuffer(stream, offset, Math.min(fragmentBytes, stream.length - offset)))
-                    .cause();
-            if (failure != null) {
-                assertThat(failure).isInstanceOf(ProtocolException.class);
+        FrameDecoder decoder = new FrameDecoder(handler);
+        try {
+            for (int offset = 0; offset < stream.length; offset += fragmentBytes) {
+                decoder.decode(ByteBuffer.wrap(stream, offset, Math.min(fragmentBytes, stream.length - offset)));
             }
+        } catch (IOException e) {
+            assertThat(e).isInstanceOf(ProtocolException.class);
         }
         return handler.frames.toByteArray();
     }

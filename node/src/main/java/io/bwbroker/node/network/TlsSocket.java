@@ -1,0 +1,44 @@
+package io.bwbroker.node.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * The plaintext stream of a channel whose TLS handshake has succeeded. It ends when the channel closes, which only the
+ * channel's close future reports. All methods run on the channel's event loop.
+ */
+public abstract sealed class TlsSocket permits DirectTlsSocket, PipelineTlsSocket {
+    /** Is never called from a method of the socket, or after the channel has closed. */
+    public interface Listener {
+        /** Precedes all data. */
+        void onOpen(TlsSocket socket);
+
+        /** {@code data} is valid only during the call. An exception is reported as a failure. */
+        void onData(ByteBuffer data) throws IOException;
+    }
+
+    /**
+     * Must be called from the handshake completion event of the channel's {@code SslHandler}. Failures are passed to the
+     * pipeline's {@code exceptionCaught}, which must close the channel.
+     */
+    public static void open(Channel channel, Listener listener) {
+        if (channel instanceof EpollSocketChannel epollChannel) {
+            DirectTlsSocket.detachChannel(epollChannel, listener);
+        } else {
+            PipelineTlsSocket.attachToChannel(channel, listener);
+        }
+    }
+
+    /**
+     * Writes {@code header} and the remaining bytes of {@code payload} to the socket, and queues without limit what does
+     * not fit. Neither argument is modified or retained. An I/O error closes the channel.
+     */
+    public abstract void write(byte[] header, ByteBuffer payload);
+
+    public abstract long getQueuedBytes();
+
+    /** Runs {@code task} once the kernel has accepted all earlier writes, possibly at once. At most one task may wait. */
+    public abstract void runAfterWrites(Runnable task);
+}
