@@ -39,6 +39,7 @@ final class RocksOptions {
                     .setAllowConcurrentMemtableWrite(false)
                     .setTargetFileSizeBase(8 << 20)
                     .setMaxBytesForLevelBase(32 << 20)
+                    .setLevel0FileNumCompactionTrigger(8)
                     .setMaxBackgroundJobs(2)
                     .setMaxFileOpeningThreads(1)
                     .setRateLimiter(rateLimiter)

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RocksStore implements ReplicaStore {
     private static final long BATCH_BYTES = 256 << 10;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
-    private static final long MAX_QUEUED_BYTES = 8 << 20;
+    private static final long MAX_QUEUED_BYTES = 4 << 20;
 
     private record QueuedBatch(WriteBuffer buffer, CompletableFuture<Void> written) {}
 

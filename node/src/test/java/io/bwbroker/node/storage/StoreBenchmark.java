@@ -130,11 +130,20 @@ public final class StoreBenchmark {
 
     private void reportPhase(String name) throws IOException {
         long elapsedMs = (System.nanoTime() - phaseStartNanos) / 1_000_000;
-        String memory = Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith("RssAnon"))
-                .findFirst()
-                .orElseThrow();
-        System.out.printf("%-55s %6d ms  %s%n", name, elapsedMs, memory);
+        System.out.printf(
+                "%-50s %6d ms  anonymous_mib=%d heap_mib=%d written_mib=%d%n",
+                name,
+                elapsedMs,
+                readProcessCounter("status", "RssAnon") >> 10,
+                Runtime.getRuntime().totalMemory() >> 20,
+                readProcessCounter("io", "wchar") >> 20);
         phaseStartNanos = System.nanoTime();
+    }
+
+    private static long readProcessCounter(String fileName, String counterName) throws IOException {
+        return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+                .filter(line -> line.startsWith(counterName))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum();
     }
 }

@@ -4,8 +4,8 @@ import com.google.common.base.Preconditions;
 import io.bwbroker.node.storage.Sectors;
 
 /**
- * @param directIo false writes through the page cache. That gains nothing and costs more CPU per sync, so turn it off
- *     only to measure the difference (journal/log-storage.md).
+ * @param directIo false writes through the page cache, which gave fewer syncs per second in a prototype and no
+ *     measurable gain here. Turn it off only to compare the two (journal/log-storage.md).
  * @param firstSegmentBytes the size of the segment that a new log zeroes before it opens
  * @param maxSegmentBytes each segment is twice as large as the one before, up to this size
  * @param cacheBytes the size of the newest durable batches that stay in memory

@@ -34,12 +34,12 @@ final class SegmentAllocator implements AutoCloseable {
             boolean idle = allocation.isDone();
             long freeBytes = directory.getEndPosition() - position;
             long segmentBytes = directory.getLastSegmentBytes();
-            if (idle && freeBytes < segmentBytes * 3 / 4) {
+            if (idle && freeBytes < segmentBytes) {
                 CountDownLatch newUrgency = new CountDownLatch(1);
                 urgency = newUrgency;
                 allocation = runTask(() -> directory.addSegment(() -> pauseZeroing(newUrgency)));
             }
-            if (freeBytes < segmentBytes / 4) {
+            if (freeBytes < segmentBytes / 2) {
                 urgency.countDown();
             }
             if (freeBytes < 0) {

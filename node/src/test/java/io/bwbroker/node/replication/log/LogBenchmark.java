@@ -25,6 +25,8 @@ public final class LogBenchmark {
         LogOptions options = LogOptions.DEFAULT.withDirectIo(Boolean.parseBoolean(arguments[3]));
         int snapshotInterval = Integer.parseInt(arguments[4]);
         try (TestDirectory directory = TestDirectory.create()) {
+            // Keeps class loading out of the measurement.
+            runLoad(SegmentedRaftLog.open(directory.path().resolve("warm-up"), Runnable::run, options), 1000, 500, 200);
             List<CompletableFuture<SegmentedRaftLog>> logs = new ArrayList<>();
             long startNanos = System.nanoTime();
             for (int index = 0; index < logCount; index++) {
