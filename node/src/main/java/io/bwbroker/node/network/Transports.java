@@ -62,6 +62,13 @@ public final class Transports {
         return bootstrap;
     }
 
+    /** Returns whether a TCP acknowledgement has arrived within {@code periodMs}. It is always false on NIO. */
+    public static boolean hasReceivedAck(Channel channel, long periodMs) {
+        return channel instanceof EpollSocketChannel epollChannel
+                && channel.isOpen()
+                && epollChannel.tcpInfo().lastAckRecv() < periodMs;
+    }
+
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */
     public static void limitUnsentBytes(Channel channel, long byteCount) {
         if (channel instanceof EpollSocketChannel epollChannel) {

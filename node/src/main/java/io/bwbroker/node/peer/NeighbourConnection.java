@@ -1,7 +1,9 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.node.network.Transports;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
 
 /** A connection to one node of a neighbour, with what that node last announced in a STATUS frame. */
 final class NeighbourConnection {
@@ -9,7 +11,9 @@ final class NeighbourConnection {
     static final int NO_TERM = -1;
 
     private static final int STATUS_BYTES = 2 * Integer.BYTES + 1;
-    private static final int MAX_SILENT_TICKS = 4;
+    private static final int MAX_SILENT_TICKS = 3;
+    /** Applies while the peer's kernel acknowledges data: the network works, and the process may only be overloaded. */
+    private static final int MAX_ACKNOWLEDGED_SILENT_TICKS = 5;
 
     /**
      * @param leaderTerm the term in which the sender leads its domain
@@ -25,6 +29,7 @@ final class NeighbourConnection {
     private final PeerConnection connection;
     private Status remoteStatus = new Status(NO_TERM, NO_TERM, false);
     private int silentTickCount;
+    private long lastTickTimeNs;
 
     NeighbourConnection(PeerConnection connection) {
         this.connection = connection;
@@ -58,8 +63,18 @@ final class NeighbourConnection {
 
     /** Counts ticks instead of time: the sockets are read between ticks, so a pause of this process adds only one. */
     void closeIfSilent() {
-        if (++silentTickCount > MAX_SILENT_TICKS) {
+        long nowNs = System.nanoTime();
+        silentTickCount++;
+        if (silentTickCount > MAX_ACKNOWLEDGED_SILENT_TICKS
+                || (silentTickCount > MAX_SILENT_TICKS && !isAcknowledging(nowNs))) {
             connection.close();
         }
+        lastTickTimeNs = nowNs;
+    }
+
+    /** Every tick sends a frame, so a reachable kernel has acknowledged one of the last two. */
+    private boolean isAcknowledging(long nowNs) {
+        long periodMs = TimeUnit.NANOSECONDS.toMillis(nowNs - lastTickTimeNs) + NeighbourSessions.TICK_INTERVAL_MS;
+        return Transports.hasReceivedAck(connection.getChannel(), periodMs);
     }
 }

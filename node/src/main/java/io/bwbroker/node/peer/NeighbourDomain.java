@@ -57,8 +57,6 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** The local leader term in which the listener was told of a session that it still considers established. */
     private int reportedTerm = NO_TERM;
 
-    private boolean hasSentSinceTick;
-
     NeighbourDomain(String domainId, Connector connector, NeighbourSessions owner) {
         this.domainId = domainId;
         this.connector = connector;
@@ -110,7 +108,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
 
     void flush() {
         if (session != null) {
-            hasSentSinceTick |= session.signals().flush();
+            session.signals().flush();
         }
     }
 
@@ -124,10 +122,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     void tick() {
         if (session != null && selected != null) {
             selected.closeIfSilent();
-            if (!hasSentSinceTick) {
-                session.connection().sendFrame(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
-            }
-            hasSentSinceTick = false;
+            session.connection().sendFrame(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
             return;
         }
         for (NeighbourConnection connection : connections.values()) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All neighbours of this domain. One timer serves them all, and runs only while this node leads. */
 final class NeighbourSessions implements Neighbours {
-    private static final long TICK_INTERVAL_MS = 300;
+    static final long TICK_INTERVAL_MS = 500;
 
     private final Connector connector;
     private final Map<String, NeighbourDomain> domains = new HashMap<>();
@@ -111,11 +111,7 @@ final class NeighbourSessions implements Neighbours {
         if (tickTimer != null) {
             tickTimer.cancel(false);
         }
-        tickTimer = term == NO_TERM
-                ? null
-                : connector
-                        .getEventLoop()
-                        .scheduleWithFixedDelay(this::tick, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        tickTimer = term == NO_TERM ? null : scheduleTick();
         domains.values().forEach(NeighbourDomain::announceLeaderTerm);
     }
 
@@ -123,7 +119,18 @@ final class NeighbourSessions implements Neighbours {
         return leaderTerm;
     }
 
+    /**
+     * Ticks fall on multiples of the interval in wall-clock time, so that a leader sends its heartbeats and receives
+     * those of its neighbours in about one wake-up. The delay is at least half an interval, whatever the clock does.
+     */
+    private Future<?> scheduleTick() {
+        long minDelayMs = TICK_INTERVAL_MS / 2;
+        long delayMs = minDelayMs + Math.floorMod(-(System.currentTimeMillis() + minDelayMs), TICK_INTERVAL_MS);
+        return connector.getEventLoop().schedule(this::tick, delayMs, TimeUnit.MILLISECONDS);
+    }
+
     private void tick() {
+        tickTimer = scheduleTick();
         domains.values().forEach(NeighbourDomain::tick);
     }
 }

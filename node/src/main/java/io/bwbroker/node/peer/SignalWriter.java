@@ -38,15 +38,13 @@ final class SignalWriter {
         batchBytes += signalBytes;
     }
 
-    /** Drops the batch if the connection is congested. Returns whether a frame was sent. */
-    boolean flush() {
-        boolean isSent = !signals.isEmpty() && !connection.isCongested();
-        if (isSent) {
+    /** Drops the batch if the connection is congested. */
+    void flush() {
+        if (!signals.isEmpty() && !connection.isCongested()) {
             connection.sendFrame(FrameType.SIGNALS, ByteBuffer.wrap(serializeBatch()));
         }
         signals.clear();
         batchBytes = 0;
-        return isSent;
     }
 
     private byte[] serializeBatch() {

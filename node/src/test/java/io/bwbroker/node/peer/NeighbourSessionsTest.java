@@ -4,12 +4,15 @@ import static io.bwbroker.node.peer.TestPeer.createSignal;
 import static io.bwbroker.node.peer.TestPeer.waitUntil;
 import static io.bwbroker.node.security.TestDomain.createDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.Signal;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,7 +56,7 @@ class NeighbourSessionsTest extends PeerTestBase {
 
     @Test
     void heartbeatsKeepIdleSessionOpen() throws InterruptedException {
-        Thread.sleep(3000);
+        Thread.sleep(4000);
 
         assertThat(leaderA.events).containsExactly("+b");
     }
@@ -66,6 +69,18 @@ class NeighbourSessionsTest extends PeerTestBase {
 
         leaderB.resume();
         leaderA.waitForSession(leaderB);
+    }
+
+    @Test
+    void extendsSilenceTimeoutWhileKernelOfPeerAcknowledges() {
+        assumeTrue(Epoll.isAvailable());
+        long startTimeNs = System.nanoTime();
+        leaderB.sendSignal("a", TestPeer.createSignal(1));
+        leaderB.pause();
+
+        leaderA.waitForLastEvent("-b");
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startTimeNs)).isGreaterThan(Duration.ofMillis(2200));
     }
 
     @Test
