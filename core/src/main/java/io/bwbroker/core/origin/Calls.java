@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Calls {
     private static final long TIMEOUT_MS = 5000;
     /** After {@link Call#onTimeout} has run, the time for the barrier that its answer waits for. */
-    private static final long BARRIER_TIMEOUT_MS = 1000;
+    private static final long BARRIER_TIMEOUT_MS = 900;
 
     /** One waiting call. All answers but the first are ignored. */
     public final class Call<T> {

@@ -6,6 +6,7 @@ import io.bwbroker.core.calendar.LinkCalendar;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public record StateView(DomainState state, BrokerEnvironment environment) implem
     public List<HoldStatus> listHolds() {
         long nowMs = getTimeMs();
         return state.getHolds().getHolds().stream()
+                .sorted(Comparator.comparingLong(hold -> hold.getDecision().getSeq()))
                 .map(hold -> new HoldStatus(
                         hold.getAllocation(),
                         Math.max(0, nowMs - hold.getDecision().getTimeMs())))
