@@ -62,6 +62,7 @@ path could not meet. Packets of the hub leader were dropped with nftables; times
 Detection misses the 1.2 s that was aimed at. After a one-way cut the hub still receives until the other side's TCP stalls
 on the missing acknowledgements. Three intervals instead of four would leave a margin of only 300 ms after a burst, when
 the next heartbeat can be 600 ms away, and a false alarm under overload refuses more requests than a late alarm delays.
+The heartbeat interval and this rule were changed later; see `peer-io-path.md`.
 
 With 103 peers down, the leader's redialling used 36 ms of CPU per second. A follower with one member down used 17 ms per
 second over the first 4 s, while that code was still cold.
