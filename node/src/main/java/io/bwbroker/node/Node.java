@@ -24,6 +24,8 @@ import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.Random;
@@ -111,7 +113,10 @@ final class Node {
     void start() throws IOException {
         awaitBind(peers.bind(), config.getLocalMember().peerPort());
         awaitBind(api.bind(), config.getLocalMember().apiPort());
-        Files.writeString(config.pidFile(), ProcessHandle.current().pid() + "\n");
+        // A script that polls the file must never read it empty.
+        Path temporaryFile = Path.of(config.pidFile() + ".tmp");
+        Files.writeString(temporaryFile, ProcessHandle.current().pid() + "\n");
+        Files.move(temporaryFile, config.pidFile(), StandardCopyOption.ATOMIC_MOVE);
         worker.execute(WarmUp::runSetups);
         LOGGER.info(
                 "event=started node={} url={}",
