@@ -688,6 +688,10 @@ components:
           items: {$ref: "#/components/schemas/Refusal"}
           description: "The refusals that the origin routed around."
         credit_micros: {type: integer, format: int64, description: "The sum of the credits, once releasing."}
+        credit_micros_by_domain:
+          type: object
+          additionalProperties: {type: integer, format: int64}
+          description: "Each domain's credit, once releasing."
         released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
         extends: {type: string}
         diverse_from: {type: string}
@@ -719,7 +723,6 @@ components:
         domain: {type: string}
         decision: {type: string, enum: [admit, refuse]}
         charge_micros: {type: integer, format: int64, description: "Absent in a refusal."}
-        credit_micros: {type: integer, format: int64, description: "Present once a release has begun."}
     Refusal:
       type: object
       additionalProperties: false

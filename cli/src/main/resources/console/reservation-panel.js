@@ -18,7 +18,7 @@ const MAX_REQUEST_ID_LENGTH = 128;
  * @param {App} app
  * @param {Reservation} reservation
  */
-function createHopList(app, { hops, path, refusal }) {
+function createHopList(app, { hops, path, refusal, credit_micros_by_domain: credits }) {
   const { currency } = app.context.directory;
   const items = hops.map((hop, index) => {
     const refused = hop.decision === "refuse";
@@ -35,7 +35,7 @@ function createHopList(app, { hops, path, refusal }) {
       { class: "muted" },
       ...(link && !refused ? ["over ", createButton(link, () => app.showLink(link))] : []),
     );
-    const credit = hop.credit_micros === undefined ? "" : `credit ${formatMoney(hop.credit_micros, currency)}`;
+    const credit = credits ? `credit ${formatMoney(credits[hop.domain], currency)}` : "";
     return createHtml(
       "li",
       { class: hop.decision },

@@ -54,12 +54,12 @@ interface Hop {
   domain: string;
   decision: string;
   charge_micros?: number;
-  credit_micros?: number;
 }
 interface Route {
   path: string[];
   hops: Hop[];
   total_micros?: number;
+  credit_micros_by_domain?: Record<string, number>;
   refusal?: Refusal;
 }
 interface Quote extends Route {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservationId {@code ORIGIN/CUSTOMER/REQUEST_ID}
  * @param state "scheduled", "active", "ended", "releasing" or "released"; null unless
  *     confirmed
+ * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param earlierRefusals the refusals that the origin routed around
  * @param createdAt the billing time of the charges; {@code releasedAt} is that of the credits
  */
@@ -29,6 +31,7 @@ public record Reservation(
         List<Hop> hops,
         @Nullable Long totalMicros,
         @Nullable Long creditMicros,
+        @Nullable Map<String, Long> creditMicrosByDomain,
         @Nullable Refusal refusal,
         List<Refusal> earlierRefusals,
         Instant createdAt,
@@ -48,6 +51,11 @@ public record Reservation(
     @JsonIgnore
     public boolean isConfirmed() {
         return outcome == Outcome.CONFIRMED;
+    }
+
+    /** Returns the refund from the domain of {@code hop}, or null until a release has begun. */
+    public @Nullable Long findCreditMicros(Hop hop) {
+        return creditMicrosByDomain == null ? null : creditMicrosByDomain.get(hop.domain());
     }
 
     @JsonIgnore

@@ -65,7 +65,7 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
                 progress,
                 "ended".equals(document.state()),
                 outcome,
-                progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, Hop::creditMicros) : NO_AMOUNTS);
+                progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS);
     }
 
     private static ImmutableLongArray collectAmounts(List<Hop> hops, Function<Hop, @Nullable Long> amount) {

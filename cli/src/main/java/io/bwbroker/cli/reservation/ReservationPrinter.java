@@ -12,6 +12,7 @@ import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Prints reservations and quotes for people, with each carrier's decision and charge. */
@@ -52,13 +53,17 @@ public final class ReservationPrinter {
         printField("released", reservation.releasedAt());
         reservation.earlierRefusals().forEach(refusal -> printField("rerouted", describeRefusal(refusal)));
         printRoute(reservation.path(), reservation.refusal());
-        printHops(reservation.hops(), reservation.totalMicros(), reservation.creditMicros());
+        printHops(
+                reservation.hops(),
+                reservation.totalMicros(),
+                reservation.creditMicros(),
+                reservation::findCreditMicros);
     }
 
     public void print(Quote quote) {
         output.println(quote.available() ? "available (nothing is held or charged)" : "not available");
         printRoute(quote.path(), quote.refusal());
-        printHops(quote.hops(), quote.totalMicros(), null);
+        printHops(quote.hops(), quote.totalMicros(), null, _ -> null);
     }
 
     private void printRoute(List<String> path, @Nullable Refusal refusal) {
@@ -66,14 +71,21 @@ public final class ReservationPrinter {
         printField("refusal", refusal == null ? null : describeRefusal(refusal));
     }
 
-    private void printHops(List<Hop> hops, @Nullable Long totalMicros, @Nullable Long creditMicros) {
+    private void printHops(
+            List<Hop> hops,
+            @Nullable Long totalMicros,
+            @Nullable Long creditMicros,
+            Function<Hop, @Nullable Long> findCreditMicros) {
         if (!hops.isEmpty()) {
             boolean charged = hops.getFirst().chargeMicros() != null;
             TextTable table =
                     new TextTable("carrier", "decision", charged ? "charge" : "", creditMicros == null ? "" : "credit");
             for (Hop hop : hops) {
                 table.addRow(
-                        hop.domain(), hop.decision(), formatMoney(hop.chargeMicros()), formatMoney(hop.creditMicros()));
+                        hop.domain(),
+                        hop.decision(),
+                        formatMoney(hop.chargeMicros()),
+                        formatMoney(findCreditMicros.apply(hop)));
             }
             if (charged) {
                 table.addRow("total", null, formatMoney(totalMicros), formatMoney(creditMicros));

@@ -40,7 +40,7 @@ final class Statement {
         if (reservation.isConfirmed()) {
             for (Hop hop : reservation.hops()) {
                 addEntry(reservation.createdAt(), reservation, hop, false, hop.chargeMicros());
-                addEntry(reservation.releasedAt(), reservation, hop, true, hop.creditMicros());
+                addEntry(reservation.releasedAt(), reservation, hop, true, reservation.findCreditMicros(hop));
             }
         }
     }

@@ -77,7 +77,8 @@ final class FakeFederation {
 
     static ObjectNode createReleasedDocument(String requestId) {
         ObjectNode document = createDocument(requestId, "confirmed", START).put("state", "released");
-        document.get("hops").forEach(hop -> ((ObjectNode) hop).put("credit_micros", 50));
+        ObjectNode credits = document.putObject("credit_micros_by_domain");
+        document.get("hops").forEach(hop -> credits.put(hop.get("domain").asText(), 50));
         return document;
     }
 

@@ -128,7 +128,9 @@ class ReservationApiTest extends DomainFixture {
         assertThat(released.get("state").asText()).isEqualTo("released");
         assertThat(released.get("released_at").asText()).isEqualTo(TestDomain.NOW);
         assertThat(released.get("credit_micros").asLong()).isEqualTo(3_000_000);
-        assertThat(released.at("/hops/0/credit_micros").asLong()).isEqualTo(3_000_000);
+        String origin = released.at("/hops/0/domain").asText();
+        assertThat(released.at("/credit_micros_by_domain/" + origin).asLong()).isEqualTo(3_000_000);
+        assertThat(released.get("hops")).isEqualTo(extension.get("hops"));
         assertThat(client.send("DELETE", "/v1/reservations/extra", "").expectJson(200))
                 .isEqualTo(released);
         client.send("DELETE", "/v1/reservations/unknown", "").expectJson(404);

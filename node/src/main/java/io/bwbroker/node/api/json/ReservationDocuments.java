@@ -54,6 +54,12 @@ public final class ReservationDocuments {
                     reservation.getHopsList().stream()
                             .mapToLong(Hop::getCreditMicros)
                             .sum());
+            // The credits are not part of hops, which must not change once the outcome is final.
+            json.writeObjectFieldStart("credit_micros_by_domain");
+            for (Hop hop : reservation.getHopsList()) {
+                json.writeNumberField(hop.getDomain(), hop.getCreditMicros());
+            }
+            json.writeEndObject();
         }
         if (reservation.getPhase() == Phase.RELEASED) {
             Json.writeTime(json, "released_at", reservation.getReleasedAtS());
@@ -99,9 +105,6 @@ public final class ReservationDocuments {
         json.writeStringField("decision", RecordDocuments.getDecisionName(hop.getAdmitted()));
         if (charged) {
             json.writeNumberField("charge_micros", hop.getChargeMicros());
-        }
-        if (hop.hasCreditMicros()) {
-            json.writeNumberField("credit_micros", hop.getCreditMicros());
         }
     }
 
