@@ -107,9 +107,7 @@ public final class ClusterCommand {
                         : Duration.ofSeconds(timeoutS);
                 int startedCount =
                         cluster.start(new LocalCluster.StartOptions(host, timeout, !skipsMemoryCheck, !skipsWaiting));
-                if (host == null && !skipsWaiting && startedCount >= MIN_NODE_COUNT_FOR_TRAINING) {
-                    FederationWarmUp.sendQuotes(directory, cluster.getManifest());
-                }
+
                 System.out.printf(
                         Locale.ROOT,
                         "Started %d of %d nodes in %.1f s.%s%n",

@@ -15,6 +15,9 @@ import java.util.Random;
  * HTTP, signalling and replication code before the first burst. See journal/cold-start.md.
  */
 final class FederationWarmUp {
+    /** Fewer cold nodes do not saturate a machine. */
+    static final int MIN_STARTED_NODE_COUNT = 30;
+
     private static final int ROUND_COUNT = 12;
     private static final int QUOTES_PER_SITE_DOMAIN = 2;
     private static final RetryPolicy POLICY = new RetryPolicy(false, false, 100, 2000, 0, 0, 0, 0, 5000);

@@ -114,7 +114,11 @@ public final class LocalCluster implements AutoCloseable {
             if (!manifest.equals(directory.readManifest())) {
                 manifest.write(directory.path());
             }
-            return new ClusterStartup(this, selectNodes(options.host())).startNodes(options);
+            int startedCount = new ClusterStartup(this, selectNodes(options.host())).startNodes(options);
+            if (options.awaitsFederation() && startedCount >= FederationWarmUp.MIN_STARTED_NODE_COUNT) {
+                FederationWarmUp.sendQuotes(directory.path(), manifest);
+            }
+            return startedCount;
         }
     }
 
