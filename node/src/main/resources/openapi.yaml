@@ -300,6 +300,19 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/backup:
+    get:
+      operationId: getBackup
+      tags: [operator]
+      summary: Download a consistent copy of the domain's state
+      description: The response is the input of `bwbroker carrier restore`. It contains the domain's MAC key, so keep it secret.
+      responses:
+        "200":
+          description: One object a line.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BackupLine"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/neighbours:
     get:
       operationId: listNeighbours
@@ -1009,6 +1022,19 @@ components:
       properties:
         id: {type: string}
         customer: {type: [string, "null"], description: "Null for an operator token."}
+        current: {type: boolean, description: "In the list of tokens: whether the call was made with this one."}
+    BackupLine:
+      type: object
+      additionalProperties: false
+      description: The first line has the fields up to `term`, the last has `sha256`, and each other has `rows`.
+      properties:
+        format: {const: bwbroker-backup}
+        format_version: {const: 1}
+        domain: {type: string}
+        time_s: {type: integer, description: "Unix time of the backup."}
+        term: {type: integer}
+        rows: {type: string, contentEncoding: base64}
+        sha256: {type: string, description: "Covers the first line's values and all rows."}
     NewToken:
       type: object
       additionalProperties: false

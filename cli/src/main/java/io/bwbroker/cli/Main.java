@@ -2,6 +2,7 @@ package io.bwbroker.cli;
 
 import io.bwbroker.cli.audit.AuditCommand;
 import io.bwbroker.cli.bench.BenchCommand;
+import io.bwbroker.cli.carrier.CarrierCommand;
 import io.bwbroker.cli.chaos.ChaosCommand;
 import io.bwbroker.cli.cluster.ClusterCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            CarrierCommand.class,
             TopologyCommand.class,
             ReserveCommand.class,
             QuoteCommand.class,

@@ -1,6 +1,7 @@
 package io.bwbroker.core;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.StateMachine.Urgency;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.origin.Calls;
 import io.bwbroker.core.origin.Calls.Call;

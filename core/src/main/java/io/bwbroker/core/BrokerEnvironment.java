@@ -36,4 +36,9 @@ public interface BrokerEnvironment {
 
     /** Reports something that an operator may want in the log, such as a refusal or a stalled hold. */
     void logEvent(String event, String reservationId, String detail);
+
+    /** Returns whether {@link #logEvent} is also called for every commit and confirmation. */
+    default boolean isDebugLogEnabled() {
+        return false;
+    }
 }

@@ -11,6 +11,7 @@ import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
+import java.util.Locale;
 
 /** Appends what is not signalling: changes of configuration, documents and the pruning horizon. */
 record OperatorHandler(LeaderContext context) {
@@ -34,7 +35,11 @@ record OperatorHandler(LeaderContext context) {
                                 .setActor(actor)
                                 .setChange(change)
                                 .setTimeMs(context.getTimeMs())))
-                .afterCommit(() -> call.succeed(changed));
+                .afterCommit(() -> {
+                    String kind = change.getChangeCase().name().toLowerCase(Locale.ROOT);
+                    context.environment().logEvent("config_changed", "", kind + " by " + actor);
+                    call.succeed(changed);
+                });
     }
 
     void storeDocument(String name, ByteString content, Call<Boolean> call) {

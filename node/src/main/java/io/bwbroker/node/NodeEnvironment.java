@@ -88,6 +88,11 @@ final class NodeEnvironment implements BrokerEnvironment {
     }
 
     @Override
+    public boolean isDebugLogEnabled() {
+        return EventLog.IS_DEBUG_ENABLED;
+    }
+
+    @Override
     public void logEvent(String event, String reservationId, String detail) {
         eventLog.writeEvent(event, reservationId, detail);
     }

@@ -37,7 +37,7 @@ public record ClusterDirectory(Path path) {
     }
 
     /** Blocks until no other command changes this cluster. Closing the result releases the lock. */
-    FileChannel acquireLock() throws IOException {
+    public FileChannel acquireLock() throws IOException {
         FileChannel channel =
                 FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a federation into the files of its domains. The manifest is written last, after everything else is durable.
@@ -30,15 +31,31 @@ import java.util.stream.Stream;
 final class ClusterInitializer {
     private final ClusterDirectory directory;
     private final Federation federation;
-    private final Placement placement;
+    private final @Nullable Path dataRoot;
+    private final boolean writesTopology;
     private final Map<String, List<Member>> membersByDomain;
     private final Path marker;
 
     ClusterInitializer(ClusterDirectory directory, Federation federation, Placement placement) {
+        this(directory, federation, placement.assignAddresses(federation), placement.dataRoot(), true);
+    }
+
+    /** For one carrier's domain. Its links name domains outside {@code federation}, so no topology file is written. */
+    ClusterInitializer(ClusterDirectory directory, Federation federation, List<Member> members) {
+        this(directory, federation, Map.of(federation.domains().getFirst().id(), members), null, false);
+    }
+
+    private ClusterInitializer(
+            ClusterDirectory directory,
+            Federation federation,
+            Map<String, List<Member>> membersByDomain,
+            @Nullable Path dataRoot,
+            boolean writesTopology) {
         this.directory = directory;
         this.federation = federation;
-        this.placement = placement;
-        this.membersByDomain = placement.assignAddresses(federation);
+        this.membersByDomain = membersByDomain;
+        this.dataRoot = dataRoot;
+        this.writesTopology = writesTopology;
         this.marker = directory.path().resolve(".incomplete");
     }
 
@@ -85,7 +102,7 @@ final class ClusterInitializer {
     }
 
     private void writeFiles(NodeJvm jvm) throws IOException {
-        if (!Files.exists(directory.getTopologyFile())) {
+        if (writesTopology && !Files.exists(directory.getTopologyFile())) {
             ClusterManifest.writePrivateFile(directory.getTopologyFile(), TopologyFile.format(federation));
         }
         Files.createDirectory(directory.getDomainsDirectory());
@@ -135,7 +152,7 @@ final class ClusterInitializer {
 
         DomainDirectory domainDirectory = directory.getDomain(domain.id());
         try {
-            writer.writeFiles(domainDirectory, config.build(), placement.dataRoot());
+            writer.writeFiles(domainDirectory, config.build(), dataRoot);
         } catch (InvalidInputException failure) {
             throw new CommandException("domain " + domain.id() + ": " + failure.getMessage(), failure);
         }

@@ -43,7 +43,7 @@ public record ClusterManifest(int formatVersion, List<Domain> domains) {
     }
 
     /** Replaces {@code file} atomically with a synced file of mode 0600. */
-    static void writePrivateFile(Path file, String content) throws IOException {
+    public static void writePrivateFile(Path file, String content) throws IOException {
         Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".tmp");
         Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

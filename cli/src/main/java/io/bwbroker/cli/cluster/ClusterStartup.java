@@ -97,7 +97,7 @@ final class ClusterStartup {
             throws InterruptedException {
         Set<String> startedNodeIds = startedNodes.keySet();
         if (options.awaitsFederation()) {
-            return probe.findProblem(startedNodeIds);
+            return probe.findProblem(startedNodeIds, cluster::hasDomain);
         }
         return probe.getDomain().nodes().stream()
                 .filter(node -> startedNodeIds.contains(node.id())

@@ -27,7 +27,7 @@ public record DomainDirectory(Path path) {
     }
 
     /** Exists until the first start of a node whose data directory is outside its node directory. */
-    Path getFirstStartMarker(String nodeId) {
+    public Path getFirstStartMarker(String nodeId) {
         return getNodeDirectory(nodeId).resolve("first-start");
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 
 /** Asks the nodes of one domain whether they serve. Thread-safe. */
 final class DomainProbe implements AutoCloseable {
@@ -65,8 +66,13 @@ final class DomainProbe implements AutoCloseable {
         }
     }
 
-    /** Returns why the domain does not serve yet, or empty if it does and all of {@code requiredNodeIds} are ready. */
-    Optional<String> findProblem(Set<String> requiredNodeIds) throws InterruptedException {
+    /**
+     * Returns why the domain does not serve yet, or empty if it does and all of {@code requiredNodeIds} are ready.
+     *
+     * @param isRequiredNeighbour false for another carrier's domain, whose outage must not fail this one's start
+     */
+    Optional<String> findProblem(Set<String> requiredNodeIds, Predicate<String> isRequiredNeighbour)
+            throws InterruptedException {
         for (Node node : domain.nodes()) {
             if (requiredNodeIds.contains(node.id())) {
                 Optional<NodeStatus> status = fetchStatus(node);
@@ -85,6 +91,7 @@ final class DomainProbe implements AutoCloseable {
             List<String> disconnected = client.list("/v1/domain/neighbours", Session.class).stream()
                     .filter(session -> !session.connected())
                     .map(Session::domain)
+                    .filter(isRequiredNeighbour)
                     .toList();
             return disconnected.isEmpty()
                     ? Optional.empty()

@@ -53,12 +53,17 @@ public final class DomainWriter {
                 .setId(domainId)
                 .setCurrency(currency)
                 .addCaCertificates(authority.getCertificatePem());
-        members.forEach(member -> descriptor.addNodes(NodeAddress.newBuilder()
+        members.forEach(member -> descriptor.addNodes(toAddress(member)));
+        return descriptor;
+    }
+
+    public static NodeAddress toAddress(NodeConfig.Member member) {
+        return NodeAddress.newBuilder()
                 .setId(member.id())
                 .setHost(member.host())
                 .setApiPort(member.apiPort())
-                .setPeerPort(member.peerPort())));
-        return descriptor;
+                .setPeerPort(member.peerPort())
+                .build();
     }
 
     /** Returns a new token, of which {@link #writeFiles} stores only the hash. An empty customer means the operator. */

@@ -5,6 +5,7 @@ import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
 import io.bwbroker.cli.topology.Federation;
 import io.bwbroker.client.OperatorClient.NodeStatus;
+import io.bwbroker.node.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -81,6 +82,13 @@ public final class LocalCluster implements AutoCloseable {
         return open(directory);
     }
 
+    /** Writes a cluster that has only the one domain of {@code federation}, at the addresses of {@code members}. */
+    public static void createCarrier(Path directory, Federation federation, List<NodeConfig.Member> members)
+            throws IOException {
+        new ClusterInitializer(new ClusterDirectory(directory), federation, members)
+                .initializeCluster(new NodeJvm(Installation.locateCurrent()));
+    }
+
     public ClusterDirectory getDirectory() {
         return directory;
     }
@@ -140,6 +148,11 @@ public final class LocalCluster implements AutoCloseable {
         StartedNode started = launchNodes(List.of(node)).getFirst();
         started.checkRunning();
         return started.process().orElseThrow();
+    }
+
+    /** Sends SIGTERM to those of {@code nodes} that run, and returns once they have exited. */
+    public void stopNodes(List<Node> nodes) throws IOException, InterruptedException {
+        NodeProcesses.stopProcesses(findProcesses(nodes).values());
     }
 
     /** Sends SIGKILL to those of {@code nodes} that run, and returns once they have exited. */
@@ -210,6 +223,10 @@ public final class LocalCluster implements AutoCloseable {
                     .ifPresent(process -> launchedProcesses.put(started.node().id(), process));
         }
         return startedNodes;
+    }
+
+    boolean hasDomain(String domainId) {
+        return probesByDomain.containsKey(domainId);
     }
 
     List<DomainProbe> listProbes() {

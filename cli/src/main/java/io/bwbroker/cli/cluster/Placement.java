@@ -27,7 +27,7 @@ public record Placement(
     public static final int DEFAULT_BASE_PORT = 10_000;
     public static final int PORTS_PER_NODE = 2;
 
-    private static final int MAX_PORT = 65_535;
+    public static final int MAX_PORT = 65_535;
     private static final int DOMAINS_PER_SUBNET = 254;
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
 
@@ -78,12 +78,14 @@ public record Placement(
             throw new CommandException("domain " + domain.id() + " has " + domain.nodeCount()
                     + " nodes, which need separate hosts, but --hosts or --pin gives it " + group);
         }
-        for (String host : group) {
-            if (!HOST_PATTERN.matcher(host).matches()) {
-                throw new CommandException("the host \"" + host + "\" is not a DNS name or an IPv4 address");
-            }
-        }
+        group.forEach(Placement::checkHost);
         return group;
+    }
+
+    public static void checkHost(String host) {
+        if (!HOST_PATTERN.matcher(host).matches()) {
+            throw new CommandException("the host \"" + host + "\" is not a DNS name or an IPv4 address");
+        }
     }
 
     /** Only Linux routes all of 127.0.0.0/8 to the loopback interface without configuration. */

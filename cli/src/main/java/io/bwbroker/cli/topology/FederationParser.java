@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Validates the tree of a topology file and converts it to a {@link Federation}. */
-final class FederationParser {
+public final class FederationParser {
     /** Leaves room for the suffix {@code -n1} of a node ID within the 64 characters of a name. */
     private static final int MAX_DOMAIN_ID_LENGTH = 61;
 
@@ -58,7 +58,7 @@ final class FederationParser {
                         .toList());
     }
 
-    private static String parseCurrency(JsonReader entry) {
+    public static String parseCurrency(JsonReader entry) {
         if (!entry.getString().matches("[A-Z]{3}")) {
             throw entry.createError("must be a code of three upper-case letters, such as USD");
         }
@@ -76,23 +76,15 @@ final class FederationParser {
             throw entry.getField("id").createError("must have at most " + MAX_DOMAIN_ID_LENGTH + " characters");
         }
         int nodeCount = (int) entry.getField("nodes").getLong(1, Federation.MAX_NODES_PER_DOMAIN);
-        return new Federation.Domain(id, nodeCount, parseTerms(entry));
+        return new Federation.Domain(id, nodeCount, parseDomainTerms(entry));
     }
 
-    private Terms parseTerms(JsonReader domain) {
+    private Terms parseDomainTerms(JsonReader domain) {
         Map<?, ?> termFields = new LinkedHashMap<>((Map<?, ?>) Objects.requireNonNull(domain.value()));
         termFields.keySet().removeAll(List.of("id", "nodes"));
-        Terms.Builder builder = Terms.newBuilder();
-        ProtoJson.mergeMessage(new JsonReader(domain.path(), termFields), builder);
-        Terms terms = builder.build();
-
-        // Protobuf would read an absent price as 0.
-        JsonReader pricing = domain.getField("pricing");
-        requirePrice(pricing.getField("setup_fee_micros"));
-        requirePrice(pricing.getField("micros_per_gbps_hour"));
+        Terms terms = parseTerms(new JsonReader(domain.path(), termFields));
         if (terms.getPricing().getRatesCount() > 0) {
-            for (JsonReader rate : pricing.getField("rates").getElements()) {
-                requirePrice(rate.getField("micros_per_gbps_hour"));
+            for (JsonReader rate : domain.getField("pricing").getField("rates").getElements()) {
                 JsonReader neighbour = rate.getField("neighbour");
                 if (neighbour.isPresent() && !neighbour.getString().isEmpty()) {
                     parseDomainReference(neighbour);
@@ -105,10 +97,27 @@ final class FederationParser {
                     .getElements()
                     .forEach(this::parseDomainReference);
         }
+        return terms;
+    }
+
+    public static Terms parseTerms(JsonReader entry) {
+        Terms.Builder builder = Terms.newBuilder();
+        ProtoJson.mergeMessage(entry, builder);
+        Terms terms = builder.build();
+
+        // Protobuf would read an absent price as 0.
+        JsonReader pricing = entry.getField("pricing");
+        requirePrice(pricing.getField("setup_fee_micros"));
+        requirePrice(pricing.getField("micros_per_gbps_hour"));
+        if (terms.getPricing().getRatesCount() > 0) {
+            pricing.getField("rates")
+                    .getElements()
+                    .forEach(rate -> requirePrice(rate.getField("micros_per_gbps_hour")));
+        }
         try {
             ConfigValidator.validateTerms(terms);
         } catch (InvalidInputException failure) {
-            throw domain.createError(String.valueOf(failure.getMessage()));
+            throw entry.createError(String.valueOf(failure.getMessage()));
         }
         return terms;
     }
@@ -141,7 +150,7 @@ final class FederationParser {
                 registerId(entry, linkEntries), parseDomainReference(entry.getField("domain")), parseCapacity(entry));
     }
 
-    private static long parseCapacity(JsonReader entry) {
+    public static long parseCapacity(JsonReader entry) {
         return entry.getField("capacity_mbps").getLong(0, Limits.MAX_MBPS);
     }
 
@@ -153,7 +162,7 @@ final class FederationParser {
         return id;
     }
 
-    private static String registerId(JsonReader entry, Map<String, JsonReader> entriesById) {
+    public static String registerId(JsonReader entry, Map<String, JsonReader> entriesById) {
         String id = parseName(entry.getField("id"));
         JsonReader previous = entriesById.putIfAbsent(id, entry);
         if (previous != null) {
@@ -162,7 +171,7 @@ final class FederationParser {
         return id;
     }
 
-    private static String parseName(JsonReader entry) {
+    public static String parseName(JsonReader entry) {
         if (!Identifiers.isValidName(entry.getString())) {
             throw entry.createError("must be 1 to 64 letters, digits or \"._:-\", and start with a letter or digit");
         }
@@ -170,7 +179,7 @@ final class FederationParser {
     }
 
     /** Returns the elements of {@code array} with their IDs in their paths, as in {@code links[3] (l004)}. */
-    private static List<JsonReader> listEntries(JsonReader array) {
+    public static List<JsonReader> listEntries(JsonReader array) {
         return array.getElements().stream()
                 .map(element -> new JsonReader(
                         element.path() + " (" + parseName(element.getField("id")) + ")", element.value()))

@@ -130,7 +130,7 @@ class TopologyFileTest {
         Path file = directory.resolve("t.json");
         assertThatThrownBy(() -> TopologyFile.read(file)).hasMessageContainingAll(file.toString(), "does not exist");
 
-        Files.write(file, new byte[TopologyFile.MAX_FILE_BYTES + 1]);
+        Files.write(file, new byte[DocumentFile.MAX_FILE_BYTES + 1]);
         assertThatThrownBy(() -> TopologyFile.read(file)).hasMessageContaining("16 MiB");
 
         Files.write(file, new byte[] {(byte) 0xFF, (byte) 0xFE, '{', 0});

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.LogRecord;
@@ -64,6 +65,13 @@ final class Completion extends Operation {
         PendingEntry entry =
                 coordinator.getContext().log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
         if (committing) {
+            BrokerEnvironment environment = coordinator.getContext().environment();
+            if (environment.isDebugLogEnabled()) {
+                environment.logEvent(
+                        "confirmed",
+                        local.getReservationId(),
+                        "across " + local.attempt().getDomainsList());
+            }
             // Every domain has durably committed, so the answer need not wait for this record.
             notifyListeners(reservation.toBuilder()
                     .setPhase(Reservation.Phase.CONFIRMED)

@@ -45,6 +45,13 @@ record CommitHandler(
                         .addAllDownstreamOffers(participation.downstreamOffers)
                         .setTimeMs(context.getTimeMs())));
         participation.entry.markAwaited();
+        if (context.environment().isDebugLogEnabled()) {
+            participation.entry.afterCommit(() -> context.environment()
+                    .logEvent(
+                            "committed",
+                            participation.local.getReservationId(),
+                            "payer " + participation.hold.getPayer()));
+        }
     }
 
     /** Sends COMMIT downstream, or acknowledges if the path ends here. Returns false if the attempt is not committed. */
@@ -90,7 +97,11 @@ record CommitHandler(
             context.log()
                     .append(record.setRelease(
                             ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit)))
-                    .markAwaited();
+                    .afterCommit(() -> context.environment()
+                            .logEvent(
+                                    "released",
+                                    local.getReservationId(),
+                                    "credit of " + credit.getAmountMicros() + " micros"));
         }
         Signal.Builder release = createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS());
         if (local.isLast()) {

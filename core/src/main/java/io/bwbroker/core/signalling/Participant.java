@@ -27,6 +27,9 @@ public final class Participant implements NeighbourListener {
     /** After this long, a commit that was not acknowledged is left to the origin's retransmission. */
     private static final long COMMIT_RETENTION_MS = 10_000;
 
+    /** Longer than the setup deadline, by which a reachable origin has resolved every hold. */
+    private static final long STALL_REPORT_DELAY_MS = 5000;
+
     private static final int MAX_PENDING_PREFETCHES = 16_384;
 
     private final LeaderContext context;
@@ -195,10 +198,23 @@ public final class Participant implements NeighbourListener {
                     iterator.remove();
                 }
             } else if (!participation.local.isOrigin() && idleMs >= inquiryIntervalMs) {
+                reportStallOnce(participation, nowMs - participation.startMs);
                 sendInquiry(participation);
             }
         }
         return !participations.isEmpty();
+    }
+
+    private void reportStallOnce(Participation participation, long ageMs) {
+        if (ageMs >= STALL_REPORT_DELAY_MS && !participation.stallReported) {
+            participation.stallReported = true;
+            LocalAttempt local = participation.local;
+            context.environment()
+                    .logEvent(
+                            "hold_stalled",
+                            local.getReservationId(),
+                            "no decision from " + local.getUpstreamDomain() + " for " + ageMs + " ms");
+        }
     }
 
     private void sendInquiry(Participation participation) {

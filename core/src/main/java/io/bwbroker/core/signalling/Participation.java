@@ -28,6 +28,8 @@ final class Participation {
     /** When the participation began, committed or last sent {@code INQUIRE}. */
     long lastActivityMs;
 
+    boolean stallReported;
+
     Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
         this.local = local;
         this.hold = hold;

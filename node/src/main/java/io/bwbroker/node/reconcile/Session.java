@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.node.reconcile.Border.LedgerPosition;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
+import io.bwbroker.node.security.CertifiedKey;
 import io.bwbroker.node.security.Signatures;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
@@ -151,9 +152,10 @@ record Session(LocalDomain domain, Border border, Channel channel) {
 
     private SignedStatement signStatement(ByteString statement, LedgerSnapshot snapshot) {
         byte[] data = statement.toByteArray();
+        CertifiedKey signer = domain.identity().getCertifiedKey();
         PartySignature local = PartySignature.newBuilder()
-                .setCertificatePem(domain.identity().getCertificatePem())
-                .setSignature(ByteString.copyFrom(domain.identity().sign(data)))
+                .setCertificatePem(signer.getCertificatePem())
+                .setSignature(ByteString.copyFrom(signer.sign(data)))
                 .build();
         PartySignature neighbour =
                 exchange(ReconcileMessage.newBuilder().setSignature(local)).getSignature();

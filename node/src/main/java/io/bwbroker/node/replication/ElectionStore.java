@@ -71,13 +71,22 @@ final class ElectionStore implements QuorumStateStore {
                 state.leaderIdOrSentinel(),
                 state.hasVoted() ? state.votedKey().id() : NONE);
         if (!next.equals(election)) {
-            metadata.writeValue(
-                    METADATA_NAME,
-                    output -> output.putInt(next.term)
-                            .put((byte) next.leaderIndex)
-                            .put((byte) next.votedIndex));
+            writeElection(metadata, next);
             election = next;
         }
+    }
+
+    /** Starts a restored member in {@code term}, without a vote or a leader. */
+    static void initializeTerm(VersionedMetadata metadata, int term) {
+        writeElection(metadata, new Election(term, NONE, NONE));
+    }
+
+    private static void writeElection(VersionedMetadata metadata, Election election) {
+        metadata.writeValue(
+                METADATA_NAME,
+                output -> output.putInt(election.term)
+                        .put((byte) election.leaderIndex)
+                        .put((byte) election.votedIndex));
     }
 
     private void syncLog() {

@@ -3,6 +3,7 @@ package io.bwbroker.node.replication;
 import io.bwbroker.core.StateMachine;
 import io.bwbroker.node.storage.LogPosition;
 import io.bwbroker.node.storage.ReplicaStore;
+import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
@@ -15,20 +16,26 @@ final class EntryApplier {
 
     private final DurableRaftLog log;
     private final ReplicaStore store;
-    private final StateMachine stateMachine;
+    private final Runnable restorer;
+    private final Consumer<byte[]> entryConsumer;
     private LogPosition position = LogPosition.START;
     private long appliedBytes;
 
     EntryApplier(ReplicaStorage storage, StateMachine stateMachine) {
+        this(storage, stateMachine::restore, stateMachine::applyEntry);
+    }
+
+    EntryApplier(ReplicaStorage storage, Runnable restorer, Consumer<byte[]> entryConsumer) {
         this.log = storage.log();
         this.store = storage.store();
-        this.stateMachine = stateMachine;
+        this.restorer = restorer;
+        this.entryConsumer = entryConsumer;
     }
 
     /** Rebuilds the state machine from the store, and continues from the store's position. */
     void restoreState() {
         position = store.getAppliedPosition();
-        stateMachine.restore();
+        restorer.run();
     }
 
     LogPosition getPosition() {
@@ -65,7 +72,7 @@ final class EntryApplier {
                 for (Record record : batch) {
                     byte[] entry = EntrySerde.decodeEntry(record.value());
                     if (entry != EntrySerde.BARRIER) {
-                        stateMachine.applyEntry(entry);
+                        entryConsumer.accept(entry);
                     }
                 }
             }

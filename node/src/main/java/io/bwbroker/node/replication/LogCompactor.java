@@ -3,8 +3,10 @@ package io.bwbroker.node.replication;
 import io.bwbroker.node.storage.LogPosition;
 import io.bwbroker.node.storage.ReplicaStore;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.snapshot.RawSnapshotWriter;
 import org.apache.kafka.snapshot.RecordsSnapshotWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +57,17 @@ final class LogCompactor {
             return;
         }
         OffsetAndEpoch snapshotId = new OffsetAndEpoch(position.offset(), position.term());
-        log.createNewSnapshot(snapshotId).ifPresent(rawWriter -> {
-            try (RecordsSnapshotWriter<byte[]> writer = new RecordsSnapshotWriter.Builder()
-                    .setRawSnapshotWriter(rawWriter)
-                    .setKraftVersion(KRaftVersion.KRAFT_VERSION_0)
-                    .setTime(clock)
-                    .build(new EntrySerde())) {
-                writer.freeze();
-            }
-        });
+        log.createNewSnapshot(snapshotId).ifPresent(rawWriter -> writeMarker(rawWriter, clock));
         log.deleteBeforeSnapshot(snapshotId);
+    }
+
+    static void writeMarker(RawSnapshotWriter rawWriter, Time time) {
+        try (RecordsSnapshotWriter<byte[]> writer = new RecordsSnapshotWriter.Builder()
+                .setRawSnapshotWriter(rawWriter)
+                .setKraftVersion(KRaftVersion.KRAFT_VERSION_0)
+                .setTime(time)
+                .build(new EntrySerde())) {
+            writer.freeze();
+        }
     }
 }

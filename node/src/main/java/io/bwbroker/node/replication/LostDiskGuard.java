@@ -76,6 +76,12 @@ final class LostDiskGuard {
         writeGuardState(metadata, false, Progress.INITIAL);
     }
 
+    /** Returns whether the disk was initialized and is not known to have lost data. */
+    static boolean isDiskComplete(VersionedMetadata metadata) {
+        ByteBuffer guardState = metadata.readValue(GUARD_NAME);
+        return guardState != null && guardState.get() == 0;
+    }
+
     boolean isRecovering() {
         return recovering;
     }

@@ -29,6 +29,9 @@ public final class ReplicaDirectory implements AutoCloseable {
     private static final String STORE_DIRECTORY = "store";
     private static final String DAMAGED_DIRECTORY = "damaged";
 
+    /** The metadata is moved first: without it the replica recovers, whatever a crash leaves of the rest. */
+    private static final List<String> STATE_DIRECTORIES = List.of(METADATA_DIRECTORY, LOG_DIRECTORY, STORE_DIRECTORY);
+
     private final ReplicaStorage storage;
     private final Closer resources;
 
@@ -82,6 +85,27 @@ public final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
+    /** As {@link #open}, for a tool without a state thread. Damaged data is an error and is not moved. */
+    static ReplicaDirectory openOffline(Path dataDirectory) throws IOException {
+        return openParts(dataDirectory, Runnable::run, false);
+    }
+
+    public static boolean hasState(Path dataDirectory) {
+        return STATE_DIRECTORIES.stream().anyMatch(name -> Files.exists(dataDirectory.resolve(name)));
+    }
+
+    /**
+     * Moves the state to the new subdirectory {@code name}, which a node ignores, so that the disk counts as empty.
+     *
+     * @throws IllegalStateException if another process uses the directory
+     */
+    public static void archiveState(Path dataDirectory, String name) throws IOException {
+        try (Closer resources = Closer.create()) {
+            acquireLock(dataDirectory, resources);
+            moveState(dataDirectory, dataDirectory.resolve(name));
+        }
+    }
+
     /** Returns the parts, which stay open until {@link #close}. */
     public ReplicaStorage getStorage() {
         return storage;
@@ -101,12 +125,7 @@ public final class ReplicaDirectory implements AutoCloseable {
             throws IOException {
         Closer resources = Closer.create();
         try {
-            DurableFiles.createDirectories(dataDirectory);
-            FileChannel lockChannel = resources.register(FileChannel.open(
-                    dataDirectory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-            if (lockChannel.tryLock() == null) {
-                throw new IllegalStateException("data directory " + dataDirectory + " is in use by another process");
-            }
+            acquireLock(dataDirectory, resources);
             if (damaged) {
                 moveDamagedData(dataDirectory);
             }
@@ -123,17 +142,29 @@ public final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
+    private static void acquireLock(Path dataDirectory, Closer resources) throws IOException {
+        DurableFiles.createDirectories(dataDirectory);
+        FileChannel lockChannel = resources.register(FileChannel.open(
+                dataDirectory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        if (lockChannel.tryLock() == null) {
+            throw new IllegalStateException("data directory " + dataDirectory + " is in use by another process");
+        }
+    }
+
     /** Keeps only the latest damaged data, so that repeated damage does not fill the disk. */
     private static void moveDamagedData(Path dataDirectory) throws IOException {
         Path damagedDirectory = dataDirectory.resolve(DAMAGED_DIRECTORY);
         if (Files.exists(damagedDirectory)) {
             MoreFiles.deleteRecursively(damagedDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        DurableFiles.createDirectories(damagedDirectory);
-        // The metadata goes first: without it the replica recovers, whatever a crash leaves of the rest.
-        for (String name : List.of(METADATA_DIRECTORY, LOG_DIRECTORY, STORE_DIRECTORY)) {
+        moveState(dataDirectory, damagedDirectory);
+    }
+
+    private static void moveState(Path dataDirectory, Path targetDirectory) throws IOException {
+        DurableFiles.createDirectories(targetDirectory);
+        for (String name : STATE_DIRECTORIES) {
             if (Files.exists(dataDirectory.resolve(name))) {
-                Files.move(dataDirectory.resolve(name), damagedDirectory.resolve(name));
+                Files.move(dataDirectory.resolve(name), targetDirectory.resolve(name));
                 DurableFiles.syncPath(dataDirectory);
             }
         }

@@ -3,8 +3,10 @@ package io.bwbroker.node.security;
 import io.bwbroker.node.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 
 /** A certificate and its private key. */
 public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
@@ -20,6 +22,19 @@ public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
 
     public String getCertificatePem() {
         return Pem.encodeCertificate(certificate);
+    }
+
+    public Instant getExpiry() {
+        return certificate.getNotAfter().toInstant();
+    }
+
+    /** Returns a signature for {@link Signatures#verify}. */
+    public byte[] sign(byte[] data) {
+        try {
+            return Signatures.sign(key, data);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot sign with the key of " + this, e);
+        }
     }
 
     public String getKeyPem() {

@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -43,17 +43,14 @@ public final class NodeIdentity {
         return new NodeIdentity(config);
     }
 
-    /** Returns a signature for {@link Signatures#verify}, made with the loaded key: it does not reload the files. */
-    public byte[] sign(byte[] data) {
-        try {
-            return Signatures.sign(getLoadedContexts().getCertifiedKey().key(), data);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot sign with the key in " + config.keyFile(), e);
-        }
+    /** Returns one consistent pair, so that a signature matches its certificate also during a rotation. */
+    public CertifiedKey getCertifiedKey() {
+        return reloadIfChanged().getCertifiedKey();
     }
 
-    public String getCertificatePem() {
-        return reloadIfChanged().getCertifiedKey().getCertificatePem();
+    /** Returns when the CA that issued the node's certificate expires. */
+    public Instant getIssuerExpiry() {
+        return reloadIfChanged().getIssuer().getNotAfter().toInstant();
     }
 
     /** TLS 1.2 and 1.3 without client certificates, offering h2 and http/1.1. */
@@ -87,10 +84,6 @@ public final class NodeIdentity {
         return trustStore.authenticate(certificate);
     }
 
-    private synchronized TlsContexts getLoadedContexts() {
-        return contexts;
-    }
-
     private synchronized TlsContexts reloadIfChanged() {
         List<String> currentVersions = readFileVersions(config);
         if (!currentVersions.equals(fileVersions)) {
@@ -110,19 +103,21 @@ public final class NodeIdentity {
         List<X509Certificate> authorities = Pem.readCertificates(config.caFile());
         CertifiedKey certifiedKey = CertifiedKey.read(config.certificateFile(), config.keyFile());
         PeerName expectedName = new PeerName(config.domain(), config.node());
+        X509Certificate issuer;
         try {
             PeerName name = PeerName.readClaim(certifiedKey.certificate());
             if (!name.equals(expectedName)) {
                 throw new CertificateException("it names " + name + " instead of " + expectedName);
             }
             certifiedKey.certificate().checkValidity();
-            TrustStore.findIssuer(certifiedKey.certificate(), authorities).checkValidity();
+            issuer = TrustStore.findIssuer(certifiedKey.certificate(), authorities);
+            issuer.checkValidity();
         } catch (CertificateException e) {
             throw new ConfigException(
                     config.certificateFile(), "is not valid with ca_file " + config.caFile() + ": " + e.getMessage());
         }
         trustStore.setFileAuthorities(authorities);
-        return new TlsContexts(certifiedKey, trustStore, config.domain());
+        return new TlsContexts(certifiedKey, issuer, trustStore, config.domain());
     }
 
     private static List<String> readFileVersions(NodeConfig config) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -44,7 +45,7 @@ public final class Pem {
         return certificates;
     }
 
-    static List<X509Certificate> readCertificates(Path file) {
+    public static List<X509Certificate> readCertificates(Path file) {
         try {
             return parseCertificates(Files.readString(file, ISO_8859_1));
         } catch (IOException e) {
@@ -70,7 +71,7 @@ public final class Pem {
         }
     }
 
-    static String encodeCertificate(X509Certificate certificate) {
+    public static String encodeCertificate(X509Certificate certificate) {
         try {
             return encodeBlock("CERTIFICATE", certificate.getEncoded());
         } catch (CertificateEncodingException e) {
@@ -83,10 +84,10 @@ public final class Pem {
     }
 
     /** Replaces {@code file} atomically with a file that has {@code permissions}, such as {@code rw-------}. */
-    static void writeFile(Path file, String pem, String permissions) throws IOException {
+    public static void writeFile(Path file, String pem, String permissions) throws IOException {
         Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".pem", ".tmp");
         try {
-            Files.writeString(temporaryFile, pem);
+            Files.writeString(temporaryFile, pem, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {

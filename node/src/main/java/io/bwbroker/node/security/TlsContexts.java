@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
+import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,14 @@ final class TlsContexts {
             "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256");
 
     private final CertifiedKey certifiedKey;
+    private final X509Certificate issuer;
     private final NodeTrustManager anyDomainTrust;
     private final NodeTrustManager localDomainTrust;
     private final Map<Purpose, SslContext> contexts = new EnumMap<>(Purpose.class);
 
-    TlsContexts(CertifiedKey certifiedKey, TrustStore trustStore, String localDomainId) {
+    TlsContexts(CertifiedKey certifiedKey, X509Certificate issuer, TrustStore trustStore, String localDomainId) {
         this.certifiedKey = certifiedKey;
+        this.issuer = issuer;
         anyDomainTrust = new NodeTrustManager(trustStore, _ -> true);
         localDomainTrust =
                 new NodeTrustManager(trustStore, name -> name.domain().equals(localDomainId));
@@ -45,6 +48,10 @@ final class TlsContexts {
 
     CertifiedKey getCertifiedKey() {
         return certifiedKey;
+    }
+
+    X509Certificate getIssuer() {
+        return issuer;
     }
 
     synchronized SslContext getContext(Purpose purpose) {

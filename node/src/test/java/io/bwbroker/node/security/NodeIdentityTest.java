@@ -110,18 +110,31 @@ class NodeIdentityTest {
 
     @Test
     void reloadsFilesOnlyOnceTheyAreConsistent() throws IOException {
-        String oldPem = identity.getCertificatePem();
+        String oldPem = identity.getCertifiedKey().getCertificatePem();
         SslContext oldContext = identity.getApiServerContext();
         CertifiedKey renewed = local.issueCertificate(0);
 
         Files.writeString(config.certificateFile(), renewed.getCertificatePem().substring(0, 200));
-        assertThat(identity.getCertificatePem()).isEqualTo(oldPem);
+        assertThat(identity.getCertifiedKey().getCertificatePem()).isEqualTo(oldPem);
         Files.writeString(config.certificateFile(), renewed.getCertificatePem());
         assertThat(identity.getApiServerContext()).isSameAs(oldContext);
 
         renewed.write(config.certificateFile(), config.keyFile());
-        assertThat(identity.getCertificatePem()).isEqualTo(renewed.getCertificatePem());
+        assertThat(identity.getCertifiedKey().getCertificatePem()).isEqualTo(renewed.getCertificatePem());
         assertThat(identity.getApiServerContext()).isNotSameAs(oldContext);
+    }
+
+    @Test
+    void pairsSignatureWithItsCertificateAcrossARotation() throws IOException {
+        byte[] data = "statement".getBytes(UTF_8);
+        CertifiedKey signer = identity.getCertifiedKey();
+        String pem = signer.getCertificatePem();
+
+        local.issueCertificate(0).write(config.certificateFile(), config.keyFile());
+
+        assertThat(identity.getCertifiedKey().getCertificatePem()).isNotEqualTo(pem);
+        assertThat(Signatures.verify(local.createDescriptor(), pem, data, signer.sign(data)))
+                .isTrue();
     }
 
     @Test
@@ -142,8 +155,8 @@ class NodeIdentityTest {
     @Test
     void verifiesSignatureOnlyForSignersDomainAndData() {
         byte[] data = "statement".getBytes(UTF_8);
-        String pem = identity.getCertificatePem();
-        byte[] signature = identity.sign(data);
+        String pem = identity.getCertifiedKey().getCertificatePem();
+        byte[] signature = identity.getCertifiedKey().sign(data);
 
         assertThat(Signatures.verify(local.createDescriptor(), pem, data, signature))
                 .isTrue();

@@ -39,9 +39,14 @@ public final class Listings {
 
     /** Answers {@code call} from a snapshot that is opened at once. {@code createSource} must not throw. */
     public void streamSnapshot(Call call, CharSequence contentType, Function<History, ChunkSource> createSource) {
+        streamStore(call, contentType, snapshot -> createSource.apply(new History(snapshot)));
+    }
+
+    /** As {@link #streamSnapshot}, for a source that reads raw rows. */
+    public void streamStore(Call call, CharSequence contentType, Function<StoreSnapshot, ChunkSource> createSource) {
         if (admitListing(call)) {
             StoreSnapshot snapshot = context.store().openSnapshot();
-            new Listing(call, contentType, createSource.apply(new History(snapshot)), snapshot).start();
+            new Listing(call, contentType, createSource.apply(snapshot), snapshot).start();
         }
     }
 

@@ -6,6 +6,7 @@ import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.http.Response;
 import io.bwbroker.node.api.json.ReservationDocuments;
 import io.bwbroker.node.replication.Replica;
+import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.StateHeader;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 public final class Scrape {
     private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
 
+    private final NodeIdentity identity;
     private final long[] responseCounts;
     private final Map<Refusal.Reason, Long> refusalCounts;
     private final long[] durationCounts;
@@ -35,6 +37,7 @@ public final class Scrape {
 
     /** Copies the values, on the state thread. */
     public Scrape(ApiContext context, ApiCounters counters) {
+        identity = context.identity();
         responseCounts = counters.responseCountsByStatus.clone();
         refusalCounts = Map.copyOf(counters.refusalCounts);
         durationCounts = counters.durationCounts.clone();
@@ -56,6 +59,7 @@ public final class Scrape {
         addApiMetrics(exposition);
         addBrokerMetrics(exposition);
         addReplicaMetrics(exposition);
+        addCertificateMetrics(exposition);
         try {
             addProcessMetrics(exposition);
             return exposition.toResponse();
@@ -127,6 +131,13 @@ public final class Scrape {
         exposition
                 .addCounters("leader_changes", "Changes of leader that this node has seen.")
                 .addSample(statistics.leaderChangeCount());
+    }
+
+    private void addCertificateMetrics(Exposition exposition) {
+        Exposition.Family expiries = exposition.addGauges(
+                "certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate or its CA expires.");
+        expiries.addSample(identity.getCertifiedKey().getExpiry().getEpochSecond(), "certificate", "node");
+        expiries.addSample(identity.getIssuerExpiry().getEpochSecond(), "certificate", "ca");
     }
 
     private static void addProcessMetrics(Exposition exposition) throws IOException {

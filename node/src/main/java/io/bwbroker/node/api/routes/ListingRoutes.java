@@ -17,6 +17,7 @@ import io.bwbroker.node.api.json.RecordDocuments;
 import io.bwbroker.node.api.listing.LineSource;
 import io.bwbroker.node.api.listing.Listings;
 import io.bwbroker.node.api.listing.RowCursor;
+import io.bwbroker.node.backup.BackupWriter;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.LedgerEntry;
@@ -73,13 +74,10 @@ public final class ListingRoutes {
                 "maintenance",
                 call -> listView(
                         call, view -> view.getConfig().getMaintenanceWindowsList(), ConfigDocuments::writeWindow));
-        addRoute(
-                routes,
-                "tokens",
-                call -> listView(
-                        call, view -> view.getConfig().getCredentialsList(), ConfigDocuments::writeCredential));
+        addRoute(routes, "tokens", this::listTokens);
         addRoute(routes, "links/{id}/calendar", this::listCalendar);
         addRoute(routes, "neighbours", this::listNeighbours);
+        addRoute(routes, "backup", this::streamBackup);
     }
 
     private static void addRoute(RouteTable routes, String name, Consumer<Call> handler) {
@@ -103,6 +101,23 @@ public final class ListingRoutes {
                                 Reply.Kind.NOT_FOUND, "id", "this domain owns no link " + linkId)),
                         RecordDocuments::writeCalendarStep,
                         stepCount));
+    }
+
+    private void listTokens(Call call) {
+        String callerId = call.getCredential().getId();
+        listView(call, view -> view.getConfig().getCredentialsList(), (json, credential) -> {
+            ConfigDocuments.writeCredential(json, credential);
+            json.writeBooleanField("current", credential.getId().equals(callerId));
+        });
+    }
+
+    private void streamBackup(Call call) {
+        call.<Long>callBrokerInline(
+                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                nowMs -> listings.streamStore(
+                        call,
+                        Listings.NDJSON,
+                        snapshot -> new BackupWriter(snapshot, context.config().domain(), nowMs / 1_000)));
     }
 
     private void listNeighbours(Call call) {

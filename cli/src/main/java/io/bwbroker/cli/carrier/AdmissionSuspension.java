@@ -1,0 +1,34 @@
+package io.bwbroker.cli.carrier;
+
+import io.bwbroker.proto.AdmissionRule;
+import io.bwbroker.proto.Terms;
+
+/** The admission rule that refuses every request between a restore and {@code carrier resume}. */
+final class AdmissionSuspension {
+    private static final AdmissionRule RULE = AdmissionRule.newBuilder()
+            .setName("suspended-after-restore")
+            .setExpression("false")
+            .build();
+
+    private AdmissionSuspension() {}
+
+    static boolean isSuspended(Terms terms) {
+        return terms.getAdmission().getRulesList().contains(RULE);
+    }
+
+    static Terms addTo(Terms terms) {
+        Terms.Builder result = removeFrom(terms).toBuilder();
+        result.getAdmissionBuilder().addRules(0, RULE);
+        return result.build();
+    }
+
+    static Terms removeFrom(Terms terms) {
+        Terms.Builder result = terms.toBuilder();
+        result.getAdmissionBuilder()
+                .clearRules()
+                .addAllRules(terms.getAdmission().getRulesList().stream()
+                        .filter(rule -> !rule.equals(RULE))
+                        .toList());
+        return result.build();
+    }
+}

@@ -1,0 +1,121 @@
+package io.bwbroker.cli.carrier;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.bwbroker.cli.cluster.DomainDirectory;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.security.CertificateAuthority;
+import io.bwbroker.node.security.Pem;
+import io.bwbroker.node.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A domain's CA files. {@code ca.pem} lists the trusted CAs, the one of {@code ca.key} first. During a rotation the
+ * new CA is in a subdirectory whose name is the stage, so each step is one rename and can be repeated after a failure.
+ */
+final class Authorities {
+    enum Stage {
+        /** There is one CA. */
+        NONE,
+        /** The new CA is trusted, and the old one issues certificates. */
+        STAGED,
+        /** The new CA issues certificates, and the old one is still trusted. */
+        ACTIVE
+    }
+
+    private final DomainDirectory domain;
+    private final DomainDirectory staged;
+    private final DomainDirectory active;
+
+    /** Holds a CA that is incomplete or about to be deleted. */
+    private final DomainDirectory temporary;
+
+    Authorities(DomainDirectory domain) {
+        this.domain = domain;
+        staged = new DomainDirectory(domain.path().resolve("ca-staged"));
+        active = new DomainDirectory(domain.path().resolve("ca-active"));
+        temporary = new DomainDirectory(domain.path().resolve("ca-temporary"));
+    }
+
+    Stage getStage() {
+        if (Files.exists(active.path())) {
+            return Stage.ACTIVE;
+        }
+        return Files.exists(staged.path()) ? Stage.STAGED : Stage.NONE;
+    }
+
+    /** Returns the certificate file of the CA that issues certificates after {@link #activate}. */
+    Path getActiveCaFile() {
+        return active.getCaFile();
+    }
+
+    /** Returns the PEM certificates that the domain publishes. */
+    List<String> readTrustedCertificates() {
+        List<String> certificates = new ArrayList<>(Pem.readCertificates(domain.getCaFile()).stream()
+                .map(Pem::encodeCertificate)
+                .toList());
+        if (getStage() == Stage.STAGED) {
+            certificates.add(read(staged).getCertificatePem());
+        }
+        return certificates.stream().distinct().toList();
+    }
+
+    void issueCertificate(NodeConfig node) throws IOException {
+        read(getStage() == Stage.ACTIVE ? active : domain)
+                .issueNodeCertificate(
+                        node.domain(), node.node(), node.getLocalMember().host())
+                .write(node.certificateFile(), node.keyFile());
+    }
+
+    void stage(String domainId, List<NodeConfig> nodes) throws IOException {
+        if (getStage() == Stage.NONE) {
+            Files.createDirectories(temporary.path());
+            CertificateAuthority.create(domainId).write(temporary.getCaFile(), temporary.getCaKeyFile());
+            DurableFiles.syncPath(temporary.path());
+            rename(temporary, staged);
+        }
+        String bundle = String.join("", readTrustedCertificates());
+        writeTrust(nodes, bundle);
+        Pem.writeFile(domain.getCaFile(), bundle, "rw-r--r--");
+    }
+
+    void activate() throws IOException {
+        if (getStage() == Stage.STAGED) {
+            rename(staged, active);
+        }
+    }
+
+    /** Makes the active CA the only one, and deletes the old CA's key. */
+    void retire(List<NodeConfig> nodes) throws IOException {
+        CertificateAuthority authority = read(active);
+        writeTrust(nodes, authority.getCertificatePem());
+        authority.write(domain.getCaFile(), domain.getCaKeyFile());
+    }
+
+    /** Ends a rotation once the result of {@link #retire} is published. */
+    void completeRotation() throws IOException {
+        DurableFiles.syncPath(domain.path());
+        rename(active, temporary);
+        MoreFiles.deleteRecursively(temporary.path(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private static void writeTrust(List<NodeConfig> nodes, String bundle) throws IOException {
+        for (NodeConfig node : nodes) {
+            Pem.writeFile(node.caFile(), bundle, "rw-r--r--");
+        }
+    }
+
+    private void rename(DomainDirectory source, DomainDirectory target) throws IOException {
+        Files.move(source.path(), target.path(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(domain.path());
+    }
+
+    private static CertificateAuthority read(DomainDirectory directory) {
+        return CertificateAuthority.read(directory.getCaFile(), directory.getCaKeyFile());
+    }
+}

@@ -1,0 +1,90 @@
+package io.bwbroker.cli.carrier;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.node.backup.Backup;
+import io.bwbroker.node.backup.OfflineBackup;
+import io.bwbroker.node.storage.CorruptDataException;
+import io.bwbroker.node.storage.DurableFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Writes a consistent, verified copy of the domain's state while it serves.")
+final class BackupCommand implements Callable<Integer> {
+    @Mixin
+    private Carrier carrier = new Carrier();
+
+    @Parameters(
+            paramLabel = "FILE",
+            description = "The new backup. It gets mode 0600, since it holds the domain's MAC key.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = "--from-data",
+            paramLabel = "DIR",
+            description =
+                    "Reads this data directory of a stopped node instead, for a domain that has lost its majority.")
+    private @Nullable Path dataDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory == null || Files.exists(file)) {
+            throw new CommandException(file + " already exists; a backup never replaces a file");
+        }
+        if (!Files.isDirectory(directory)) {
+            throw new CommandException("the directory " + directory + " does not exist");
+        }
+        Path partialFile = Files.createTempFile(directory, ".backup-", ".tmp");
+        try {
+            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(partialFile))) {
+                if (dataDirectory == null) {
+                    downloadBackup(output);
+                } else {
+                    exportDataDirectory(dataDirectory, output);
+                }
+            }
+            try (Backup backup = Backup.open(partialFile)) {
+                DurableFiles.syncPath(partialFile);
+                Files.move(partialFile, file);
+                DurableFiles.syncPath(directory);
+                System.out.println("Wrote " + file + ". " + VerifyBackupCommand.describeBackup(backup));
+            }
+        } finally {
+            Files.deleteIfExists(partialFile);
+        }
+        return 0;
+    }
+
+    private void downloadBackup(OutputStream output) {
+        try (OperatorClient operator = carrier.openOperator()) {
+            operator.forEachLine("/v1/domain/backup", JsonNode.class, line -> {
+                try {
+                    output.write((line + "\n").getBytes(StandardCharsets.UTF_8));
+                } catch (IOException failure) {
+                    throw new UncheckedIOException(failure);
+                }
+            });
+        }
+    }
+
+    private void exportDataDirectory(Path source, OutputStream output) throws IOException {
+        try {
+            OfflineBackup.writeBackup(carrier.readDomain().id(), source, output);
+        } catch (IllegalStateException | CorruptDataException failure) {
+            throw new CommandException(String.valueOf(failure.getMessage()), failure);
+        }
+    }
+}

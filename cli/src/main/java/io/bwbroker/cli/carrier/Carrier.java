@@ -1,0 +1,168 @@
+package io.bwbroker.cli.carrier;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.Message;
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.cluster.ClusterDirectory;
+import io.bwbroker.cli.cluster.ClusterManifest;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.cluster.ClusterManifest.Node;
+import io.bwbroker.cli.cluster.DomainDirectory;
+import io.bwbroker.cli.cluster.LocalCluster;
+import io.bwbroker.cli.text.Formats;
+import io.bwbroker.cli.text.TextTable;
+import io.bwbroker.client.Json;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.config.NodeConfigFile;
+import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.node.storage.DurableFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A picocli mixin for the directory that holds a carrier's secrets, and for operator calls to its broker. */
+final class Carrier {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The carrier's directory.")
+    private Path directory = Path.of("");
+
+    @Option(names = "--domain", paramLabel = "ID", description = "Selects a domain if cluster.json has several.")
+    private @Nullable String domainId;
+
+    ClusterDirectory getDirectory() {
+        return new ClusterDirectory(directory);
+    }
+
+    /** Reads the manifest anew, so the result includes this command's changes. */
+    Domain readDomain() {
+        List<Domain> domains = readManifest().domains();
+        List<Domain> matches = domains.stream()
+                .filter(domain -> domainId == null || domain.id().equals(domainId))
+                .toList();
+        if (matches.size() != 1) {
+            throw new CommandException("--domain must be one of: "
+                    + domains.stream().map(Domain::id).collect(Collectors.joining(", ")));
+        }
+        return matches.getFirst();
+    }
+
+    Node readNode(String nodeId) {
+        List<Node> nodes = readDomain().nodes();
+        return nodes.stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("the node must be one of: "
+                        + nodes.stream().map(Node::id).collect(Collectors.joining(", "))));
+    }
+
+    /** Fails for a directory that has only a cluster.json, such as a customer's. */
+    DomainDirectory getFiles() {
+        DomainDirectory files = getDirectory().getDomain(readDomain().id());
+        if (!Files.isDirectory(files.path())) {
+            throw new CommandException(
+                    files.path() + " does not exist; this command needs the directory that `carrier init` created");
+        }
+        return files;
+    }
+
+    List<NodeConfig> readNodeConfigs() {
+        DomainDirectory files = getFiles();
+        return readDomain().nodes().stream()
+                .map(node -> NodeConfigFile.read(files.getConfigFile(node.id())))
+                .toList();
+    }
+
+    /** Blocks until no other command changes the directory. Closing the result releases the lock. */
+    FileChannel acquireLock() throws IOException {
+        getFiles();
+        return getDirectory().acquireLock();
+    }
+
+    LocalCluster openCluster() throws IOException {
+        getFiles();
+        return LocalCluster.open(directory);
+    }
+
+    /** Returns the IDs of those of {@code nodes} that run on this machine or answer at their address. */
+    List<String> findRunningNodeIds(List<Node> nodes) throws IOException {
+        try (LocalCluster cluster = openCluster()) {
+            Set<String> localNodeIds = cluster.findProcesses(nodes).keySet();
+            return nodes.stream()
+                    .filter(node -> localNodeIds.contains(node.id())
+                            || cluster.fetchStatus(node).isPresent())
+                    .map(Node::id)
+                    .toList();
+        }
+    }
+
+    OperatorClient openOperator() {
+        return new Connection(directory, null).openOperator(readDomain().id());
+    }
+
+    /** {@code path} is relative to {@code /v1/domain/}. */
+    JsonNode call(String method, String path, @Nullable Object body) {
+        try (OperatorClient operator = openOperator()) {
+            return operator.call(method, "/v1/domain/" + path, body);
+        }
+    }
+
+    /** Calls the element {@code id} of {@code collection}. */
+    JsonNode call(String method, String collection, String id, @Nullable Object body) {
+        if (!Identifiers.isValidName(id)) {
+            throw new CommandException("the ID \"" + Formats.escapeControlCharacters(id)
+                    + "\" must be 1 to 64 letters, digits or \"._:-\" that start with a letter or digit");
+        }
+        return call(method, collection + "/" + id, body);
+    }
+
+    List<JsonNode> list(String path) {
+        try (OperatorClient operator = openOperator()) {
+            return operator.list("/v1/domain/" + path, JsonNode.class);
+        }
+    }
+
+    /** Prints the listing at {@code path} with one column for each of {@code fields}. */
+    void printListing(String path, String... fields) {
+        TextTable table = new TextTable(fields);
+        for (JsonNode line : list(path)) {
+            table.addRow(Arrays.stream(fields)
+                    .map(line::path)
+                    .map(value -> value.isContainerNode() ? value.toString() : value.asText(""))
+                    .toArray());
+        }
+        PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+        table.print(output, "");
+    }
+
+    /** Replaces this domain's entry in cluster.json, and updates the customers' directories. */
+    void writeDomain(Domain changed) throws IOException {
+        List<Domain> domains = readManifest().domains().stream()
+                .map(domain -> domain.id().equals(changed.id()) ? changed : domain)
+                .toList();
+        new ClusterManifest(ClusterManifest.FORMAT_VERSION, domains).write(directory);
+        DurableFiles.syncPath(getDirectory().path());
+        writeCustomerDirectories();
+    }
+
+    void writeCustomerDirectories() throws IOException {
+        CustomerDirectories.writeAll(getDirectory(), readManifest());
+    }
+
+    private ClusterManifest readManifest() {
+        return new Connection(directory, null).getManifest();
+    }
+
+    static JsonNode toJson(Message message) throws IOException {
+        return Json.MAPPER.readTree(ProtoJson.print(message));
+    }
+}

@@ -1,0 +1,147 @@
+package io.bwbroker.cli.carrier;
+
+import io.bwbroker.cli.cluster.LocalCluster;
+import io.bwbroker.cli.topology.DocumentFile;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Terms;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "carrier",
+        description = "Creates and operates one carrier's own broker.",
+        subcommands = {
+            TermsCommand.class,
+            MaintenanceCommand.class,
+            TokenCommand.class,
+            CertificateCommand.class,
+            RestartCommand.class,
+            ReplaceNodeCommand.class,
+            BackupCommand.class,
+            VerifyBackupCommand.class,
+            RestoreCommand.class
+        })
+public final class CarrierCommand {
+    static final String DESCRIPTOR_REMINDER = "The descriptor has changed: send it to the other carriers.";
+
+    static final class Capacity {
+        @Option(names = "--mbps", required = true, paramLabel = "N", description = "The capacity in Mbps.")
+        long mbps;
+    }
+
+    @Command(
+            name = "init",
+            description = "Creates the domain's CA, keys, tokens, node configurations and initial state.")
+    void initializeCarrier(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "FILE", description = "A carrier file in JSON or YAML.") Path file)
+            throws IOException {
+        CarrierFile content = CarrierFile.read(file);
+        LocalCluster.createCarrier(carrier.getDirectory().path(), content.federation(), content.members());
+        carrier.writeCustomerDirectories();
+        System.out.println("Created domain " + carrier.readDomain().id() + " in "
+                + carrier.getDirectory().path() + ". Keep this directory secret.");
+    }
+
+    @Command(name = "descriptor", description = "Prints the public descriptor, which has no secret, capacity or price.")
+    void printDescriptor(@Mixin Carrier carrier) {
+        System.out.println(carrier.call("GET", "descriptor", null).toPrettyString());
+    }
+
+    @Command(name = "import", description = "Adds or replaces the descriptors of other carriers.")
+    void importDescriptors(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "FILE", arity = "1..*", description = "The output of `carrier descriptor`.")
+                    List<Path> files)
+            throws IOException {
+        for (DomainDescriptor descriptor :
+                files.stream().map(CarrierCommand::readDescriptor).toList()) {
+            carrier.call("PUT", "descriptors", descriptor.getId(), Carrier.toJson(descriptor));
+            System.out.printf(
+                    "Imported %s: nodes %d, CAs %d, links %d, sites %d.%n",
+                    descriptor.getId(),
+                    descriptor.getNodesCount(),
+                    descriptor.getCaCertificatesCount(),
+                    descriptor.getLinksCount(),
+                    descriptor.getSitesCount());
+        }
+    }
+
+    @Command(name = "add-link", description = "Adds an inter-domain link that this domain owns.")
+    void addLink(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = "Unique in the federation.") String id,
+            @Parameters(paramLabel = "A", description = "A domain. A or B is this one.") String a,
+            @Parameters(paramLabel = "B", description = "The domain at the other end.") String b,
+            @Mixin Capacity capacity,
+            @Option(names = "--one-way", description = "Carries traffic only from A to B.") boolean oneWay) {
+        carrier.call("PUT", "links", id, Map.of("a", a, "b", b, "one_way", oneWay, "capacity_mbps", capacity.mbps));
+        System.out.println("Added link " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(name = "add-site", description = "Adds a site and its access link.")
+    void addSite(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = "Unique in the federation.") String id,
+            @Mixin Capacity capacity) {
+        carrier.call("PUT", "sites", id, Map.of("capacity_mbps", capacity.mbps));
+        System.out.println("Added site " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(
+            name = "set-capacity",
+            description = "Changes a link's or site's capacity, but never to less than is booked or held.")
+    void setCapacity(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = "A link or site.") String id,
+            @Mixin Capacity capacity) {
+        carrier.call("PATCH", "links", id, Map.of("capacity_mbps", capacity.mbps));
+        System.out.println("The capacity of " + id + " is " + capacity.mbps + " Mbps.");
+    }
+
+    @Command(name = "links", description = "Lists the capacity and the peak future load of each link and site.")
+    void listLinks(@Mixin Carrier carrier) {
+        carrier.printListing("links", "id", "capacity_mbps", "peak_committed_mbps", "peak_total_mbps");
+    }
+
+    @Command(name = "neighbours", description = "Lists the neighbours, and whether the leader has a session with each.")
+    void listNeighbours(@Mixin Carrier carrier) {
+        carrier.printListing("neighbours", "domain", "connected");
+    }
+
+    @Command(
+            name = "changes",
+            description = "Lists the configuration changes, each with the ID of the token that made it.")
+    void listChanges(
+            @Mixin Carrier carrier,
+            @Option(names = "--after", paramLabel = "SEQ", description = "Skips the changes up to this one.")
+                    long afterSeq) {
+        carrier.printListing("changes?after=" + afterSeq, "seq", "time", "actor", "change");
+    }
+
+    @Command(name = "resume", description = "Admits new reservations again after a restore.")
+    void resumeAdmission(@Mixin Carrier carrier) throws IOException {
+        Terms terms = TermsCommand.readTerms(carrier);
+        if (AdmissionSuspension.isSuspended(terms)) {
+            carrier.call("PUT", "terms", Carrier.toJson(AdmissionSuspension.removeFrom(terms)));
+        }
+        System.out.println("The domain admits new reservations.");
+    }
+
+    private static DomainDescriptor readDescriptor(Path file) {
+        return DocumentFile.read(file, root -> {
+            DomainDescriptor.Builder descriptor = DomainDescriptor.newBuilder();
+            ProtoJson.mergeMessage(root, descriptor);
+            ConfigValidator.validateDescriptor(descriptor.build());
+            return descriptor.build();
+        });
+    }
+}

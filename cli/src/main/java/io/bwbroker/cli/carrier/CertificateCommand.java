@@ -1,0 +1,104 @@
+package io.bwbroker.cli.carrier;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.carrier.Authorities.Stage;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.DomainEndpoint;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.node.config.NodeConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "certificate", description = "Renews the nodes' certificates, and replaces the CA in three steps.")
+final class CertificateCommand {
+    private static final String COPY_REMINDER =
+            "Copy %s to each node that runs from another directory; it needs no restart.%n";
+
+    @Command(name = "renew", description = "Gives every node a new key and certificate.")
+    void renewCertificates(@Mixin Carrier carrier) throws IOException {
+        try (var _ = carrier.acquireLock()) {
+            issueCertificates(carrier, new Authorities(carrier.getFiles()));
+        }
+    }
+
+    @Command(name = "stage-ca", description = "Step 1: creates a new CA, and publishes it beside the old one.")
+    void stageAuthority(@Mixin Carrier carrier) throws IOException {
+        try (var _ = carrier.acquireLock()) {
+            Authorities authorities = new Authorities(carrier.getFiles());
+            if (authorities.getStage() == Stage.ACTIVE) {
+                throw new CommandException("a new CA is already active; finish with `carrier certificate retire-ca`");
+            }
+            authorities.stage(carrier.readDomain().id(), carrier.readNodeConfigs());
+            publishAuthorities(carrier, authorities);
+            System.out.println(
+                    "Run `carrier certificate activate-ca` once every neighbour and customer has the new CA.");
+        }
+    }
+
+    @Command(name = "activate-ca", description = "Step 2: gives every node a certificate from the new CA.")
+    void activateAuthority(@Mixin Carrier carrier) throws IOException {
+        try (var _ = carrier.acquireLock()) {
+            Authorities authorities = new Authorities(carrier.getFiles());
+            List<String> published = carrier.call("GET", "descriptor", null)
+                    .path("ca_certificates")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+            if (authorities.getStage() == Stage.NONE || !published.containsAll(authorities.readTrustedCertificates())) {
+                throw new CommandException("no new CA is published; run `carrier certificate stage-ca` first");
+            }
+            authorities.activate();
+            issueCertificates(carrier, authorities);
+            System.out.println("Then run `carrier certificate retire-ca`.");
+        }
+    }
+
+    @Command(name = "retire-ca", description = "Step 3: withdraws the old CA and deletes its key.")
+    void retireAuthority(@Mixin Carrier carrier) throws IOException {
+        try (var _ = carrier.acquireLock()) {
+            Authorities authorities = new Authorities(carrier.getFiles());
+            if (authorities.getStage() != Stage.ACTIVE) {
+                throw new CommandException("no new CA is active; run `carrier certificate activate-ca` first");
+            }
+            checkNodesUseAuthority(carrier.readDomain(), authorities.getActiveCaFile());
+            authorities.retire(carrier.readNodeConfigs());
+            publishAuthorities(carrier, authorities);
+            authorities.completeRotation();
+        }
+    }
+
+    private static void issueCertificates(Carrier carrier, Authorities authorities) throws IOException {
+        for (NodeConfig node : carrier.readNodeConfigs()) {
+            authorities.issueCertificate(node);
+            System.out.println("Wrote " + node.certificateFile());
+        }
+        System.out.printf(COPY_REMINDER, "node.pem and node.key");
+    }
+
+    private static void publishAuthorities(Carrier carrier, Authorities authorities) throws IOException {
+        carrier.writeCustomerDirectories();
+        carrier.call("PUT", "ca-certificates", Map.of("certificates", authorities.readTrustedCertificates()));
+        System.out.printf(COPY_REMINDER, "ca.pem");
+        System.out.println(CarrierCommand.DESCRIPTOR_REMINDER);
+        System.out.println("The directories in " + carrier.getDirectory().path().resolve("customers")
+                + " have changed: send each to its customer.");
+    }
+
+    private static void checkNodesUseAuthority(Domain domain, Path caFile) {
+        List<URI> urls =
+                domain.nodes().stream().map(node -> URI.create(node.url())).toList();
+        try (OperatorClient client = new OperatorClient(new DomainEndpoint(domain.id(), urls, caFile), "")) {
+            urls.forEach(client::getStatus);
+        } catch (BrokerException failure) {
+            throw new CommandException(
+                    "every node must run with a certificate from the new CA, but " + failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.bwbroker.cli.carrier;
+
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.cluster.ClusterManifest.Node;
+import io.bwbroker.cli.cluster.DomainWriter;
+import io.bwbroker.core.config.Tokens;
+import io.bwbroker.node.backup.Backup;
+import io.bwbroker.node.backup.RestorePosition;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.replication.ReplicaDirectory;
+import io.bwbroker.node.storage.LogPosition;
+import io.bwbroker.proto.CaCertificates;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description =
+                "Replaces the state of every node of a stopped domain with a backup. Everything after the backup is lost here, but not in the neighbours.")
+final class RestoreCommand implements Callable<Integer> {
+    @Mixin
+    private Carrier carrier = new Carrier();
+
+    @Parameters(paramLabel = "FILE", description = "The output of `carrier backup`.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = "--replace-data",
+            description =
+                    "Also restores nodes that have state, which is moved to a subdirectory of their data directory.")
+    private boolean replacesData;
+
+    @Option(
+            names = "--keep-admitting",
+            description = "Does not suspend admission. Safe only if nothing was confirmed after the backup.")
+    private boolean keepsAdmitting;
+
+    @Override
+    public Integer call() throws IOException {
+        try (var _ = carrier.acquireLock();
+                Backup backup = Backup.open(file)) {
+            Domain domain = carrier.readDomain();
+            List<NodeConfig> nodes = carrier.readNodeConfigs();
+            DomainDescriptor descriptor = findMatchingDescriptor(backup, domain);
+            List<String> runningNodeIds = carrier.findRunningNodeIds(domain.nodes());
+            if (!runningNodeIds.isEmpty()) {
+                throw new CommandException("stop every node before a restore; these are running: " + runningNodeIds);
+            }
+            List<Path> usedDirectories = nodes.stream()
+                    .map(NodeConfig::dataDir)
+                    .filter(ReplicaDirectory::hasState)
+                    .toList();
+            if (!usedDirectories.isEmpty() && !replacesData) {
+                throw new CommandException(usedDirectories.getFirst()
+                        + " holds state that may be newer than the backup; add --replace-data to replace it");
+            }
+            Instant now = Instant.now();
+            LogPosition position = computePosition(backup, now);
+            for (ConfigChange change :
+                    listChanges(backup.getState().getConfig().getMessage(), descriptor, nodes, now)) {
+                backup.changeConfig(change, now);
+            }
+            // All old state goes first, so that an interrupted restore never leaves both kinds.
+            for (Path dataDirectory : usedDirectories) {
+                archiveState(dataDirectory);
+            }
+            for (NodeConfig node : nodes) {
+                backup.restoreNode(node.dataDir(), position);
+                Files.deleteIfExists(carrier.getFiles().getFirstStartMarker(node.node()));
+                System.out.println("Restored " + node.dataDir());
+            }
+            System.out.println(VerifyBackupCommand.describeBackup(backup));
+            System.out.println(
+                    "Start the nodes, repeat later configuration changes and revocations, and run `bwbroker reconcile`."
+                            + (keepsAdmitting ? "" : " New requests are refused until `carrier resume`."));
+        }
+        return 0;
+    }
+
+    static void archiveState(Path dataDirectory) throws IOException {
+        String name = "replaced-" + System.currentTimeMillis();
+        try {
+            ReplicaDirectory.archiveState(dataDirectory, name);
+        } catch (IllegalStateException failure) {
+            throw new CommandException(String.valueOf(failure.getMessage()), failure);
+        }
+        System.out.println("Moved the previous state to " + dataDirectory.resolve(name));
+    }
+
+    private DomainDescriptor findMatchingDescriptor(Backup backup, Domain domain) {
+        List<String> nodeIds = domain.nodes().stream().map(Node::id).toList();
+        return backup.getState().getConfig().getMessage().getDirectory().getDomainsList().stream()
+                .filter(descriptor ->
+                        descriptor.getId().equals(backup.getHeader().domain())
+                                && descriptor.getId().equals(domain.id())
+                                && descriptor.getNodesList().stream()
+                                        .map(NodeAddress::getId)
+                                        .toList()
+                                        .equals(nodeIds))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        file + " is a backup of domain " + backup.getHeader().domain() + ", not of domain "
+                                + domain.id() + " with the nodes " + nodeIds));
+    }
+
+    private static LogPosition computePosition(Backup backup, Instant now) {
+        try {
+            return RestorePosition.computePosition(backup.getHeader(), now);
+        } catch (IllegalStateException failure) {
+            throw new CommandException(String.valueOf(failure.getMessage()), failure);
+        }
+    }
+
+    /** The directory's addresses, CAs and operator token may be newer than the backup's, and the domain needs them. */
+    private List<ConfigChange> listChanges(
+            DomainConfig config, DomainDescriptor descriptor, List<NodeConfig> nodes, Instant now) {
+        List<ConfigChange.Builder> changes = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            NodeAddress address = DomainWriter.toAddress(node.getLocalMember());
+            if (!descriptor.getNodesList().contains(address)) {
+                changes.add(ConfigChange.newBuilder().setSetNodeAddress(address));
+            }
+        }
+        List<String> certificates = new Authorities(carrier.getFiles()).readTrustedCertificates();
+        if (!descriptor.getCaCertificatesList().equals(certificates)) {
+            changes.add(ConfigChange.newBuilder()
+                    .setSetCaCertificates(CaCertificates.newBuilder().addAllCertificates(certificates)));
+        }
+        String tokenHash = Tokens.hashToken(carrier.readDomain().operatorToken());
+        if (config.getCredentialsList().stream()
+                .noneMatch(credential -> credential.getTokenSha256().equals(tokenHash))) {
+            changes.add(ConfigChange.newBuilder()
+                    .setAddCredential(Credential.newBuilder()
+                            .setId("operator-restored-" + now.getEpochSecond())
+                            .setTokenSha256(tokenHash)));
+        }
+        if (!keepsAdmitting) {
+            changes.add(ConfigChange.newBuilder().setSetTerms(AdmissionSuspension.addTo(config.getTerms())));
+        }
+        return changes.stream().map(ConfigChange.Builder::build).toList();
+    }
+}

@@ -1,0 +1,109 @@
+package io.bwbroker.cli.carrier;
+
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Creates, rotates and revokes the tokens of customers and operators.")
+final class TokenCommand {
+    private static final String ID_DESCRIPTION = "Names the new token in listings and in the record of changes.";
+
+    static final class Owner {
+        @Option(
+                names = "--customer",
+                paramLabel = "ID",
+                description = "Writes the token to DIR/customers/ID, and to cluster.json.")
+        @Nullable
+        String customer;
+
+        @Option(names = "--operator", description = "Prints a new operator token, which is not stored.")
+        boolean operator;
+    }
+
+    record TokenRequest(String id, @Nullable String customer) {}
+
+    @Command(
+            name = "create",
+            description = "Creates a token. The owner's earlier tokens stay valid until they are revoked.")
+    void createToken(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id,
+            @ArgGroup(multiplicity = "1") Owner owner)
+            throws IOException {
+        String customer = owner.customer;
+        if (customer == null) {
+            System.out.println(requestToken(carrier, id, null));
+            return;
+        }
+        try (var _ = carrier.acquireLock()) {
+            Domain domain = carrier.readDomain();
+            Map<String, String> customerTokens = new LinkedHashMap<>(domain.customerTokens());
+            customerTokens.put(customer, requestToken(carrier, id, customer));
+            writeTokens(carrier, domain.operatorToken(), customerTokens);
+        }
+        System.out.println("Give the customer " + CustomerDirectories.getDirectory(carrier.getDirectory(), customer)
+                + ", which works as its --dir.");
+    }
+
+    @Command(name = "rotate", description = "Replaces the operator token in cluster.json, and revokes the old one.")
+    void rotateOperatorToken(
+            @Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id)
+            throws IOException {
+        try (var _ = carrier.acquireLock()) {
+            String oldId = findCurrentTokenId(carrier);
+            writeTokens(
+                    carrier,
+                    requestToken(carrier, id, null),
+                    carrier.readDomain().customerTokens());
+            carrier.call("DELETE", "tokens", oldId, null);
+            System.out.println("cluster.json has the operator token " + id + ". Revoked " + oldId + ".");
+        }
+    }
+
+    @Command(name = "revoke", description = "Revokes a token at once. Reservations that were made with it stay.")
+    void revokeToken(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "ID", description = "The token's ID, from `token list`.") String id) {
+        if (id.equals(findCurrentTokenId(carrier))) {
+            throw new CommandException(
+                    id + " is the operator token in cluster.json; replace it with `carrier token rotate`");
+        }
+        carrier.call("DELETE", "tokens", id, null);
+        System.out.println("Revoked " + id + ".");
+    }
+
+    @Command(name = "list", description = "Lists the valid tokens. One without a customer is an operator's.")
+    void listTokens(@Mixin Carrier carrier) {
+        carrier.printListing("tokens", "id", "customer", "current");
+    }
+
+    private static String requestToken(Carrier carrier, String id, @Nullable String customer) {
+        return carrier.call("POST", "tokens", new TokenRequest(id, customer))
+                .path("token")
+                .asText();
+    }
+
+    private static String findCurrentTokenId(Carrier carrier) {
+        return carrier.list("tokens").stream()
+                .filter(token -> token.path("current").asBoolean())
+                .findFirst()
+                .orElseThrow(() -> new CommandException("the operator token in cluster.json has just been revoked"))
+                .path("id")
+                .asText();
+    }
+
+    private static void writeTokens(Carrier carrier, String operatorToken, Map<String, String> customerTokens)
+            throws IOException {
+        Domain domain = carrier.readDomain();
+        carrier.writeDomain(new Domain(
+                domain.id(), domain.caFile(), operatorToken, customerTokens, domain.sites(), domain.nodes()));
+    }
+}

@@ -1,0 +1,112 @@
+package io.bwbroker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.store.MemoryStore;
+import io.bwbroker.core.warmup.SampleConfigs;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** The origin {@code a} places a hold in {@code z}, and then no signal arrives. */
+class StalledHoldEventTest implements BrokerEnvironment {
+    private final Directory directory = SampleConfigs.createDirectory("a-z");
+    private final List<Signal> signals = new ArrayList<>();
+    private final List<String> events = new ArrayList<>();
+    private long nowMs;
+
+    @Test
+    void reportsAStalledHoldOnce() {
+        Broker origin = createLeader("a", "z");
+        Broker holder = createLeader("z", "a");
+        origin.reserve(
+                "jelvane",
+                "r",
+                ReservationRequest.newBuilder()
+                        .setSource("site-a")
+                        .setDestination("site-z")
+                        .setMbps(1)
+                        .setDurationS(3600)
+                        .build(),
+                _ -> {});
+        holder.onSignal("a", signals.getFirst());
+
+        runUntil(holder, 4900);
+        assertThat(events).isEmpty();
+        runUntil(holder, 60_000);
+        assertThat(events).containsExactly("hold_stalled a/jelvane/r");
+    }
+
+    private Broker createLeader(String domainId, String neighbourId) {
+        DomainDescriptor descriptor = directory.getDomainsList().stream()
+                .filter(domain -> domain.getId().equals(domainId))
+                .findFirst()
+                .orElseThrow();
+        Broker broker = new Broker(
+                domainId,
+                () -> SampleConfigs.createConfig(descriptor, directory),
+                new MemoryStore(),
+                this,
+                BrokerOptions.DEFAULT);
+        broker.restore();
+        broker.onLeadershipGained(1);
+        broker.onNeighbourConnected(neighbourId);
+        runUntil(broker, nowMs + 1);
+        return broker;
+    }
+
+    private void runUntil(Broker broker, long endMs) {
+        for (; nowMs < endMs; nowMs++) {
+            broker.runTimers();
+            while (broker.getUrgency() != StateMachine.Urgency.NONE) {
+                broker.applyEntry(broker.pollEntry());
+            }
+        }
+    }
+
+    @Override
+    public long getMonotonicMs() {
+        return nowMs;
+    }
+
+    @Override
+    public OptionalLong getMajorityTimeMs() {
+        return OptionalLong.of(getLocalTimeMs());
+    }
+
+    @Override
+    public long getLocalTimeMs() {
+        return 1_800_000_000_000L + nowMs;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return new SplittableRandom(nowMs);
+    }
+
+    @Override
+    public long createSecret() {
+        return 1;
+    }
+
+    @Override
+    public void sendSignal(String domainId, Signal signal) {
+        signals.add(signal);
+    }
+
+    @Override
+    public void onConfigCommitted(DomainConfig config) {}
+
+    @Override
+    public void logEvent(String event, String reservationId, String detail) {
+        events.add(event + " " + reservationId);
+    }
+}

@@ -1,0 +1,140 @@
+package io.bwbroker.node.backup;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.node.replication.OfflineReplica;
+import io.bwbroker.node.storage.LogPosition;
+import io.bwbroker.node.storage.ReplicaStore;
+import io.bwbroker.node.storage.StoreSnapshot;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LogEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.StateHeader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** A backup file that has been verified and loaded into a scratch store, from which nodes are restored. */
+public final class Backup implements AutoCloseable {
+    private static final String RESTORE_ACTOR = "(restore)";
+
+    private final BackupHeader header;
+    private final ScratchStore scratch;
+    private final DomainState state;
+
+    private Backup(BackupHeader header, ScratchStore scratch, DomainState state) {
+        this.header = header;
+        this.scratch = scratch;
+        this.state = state;
+    }
+
+    /**
+     * Checks the checksums, loads the state as a node does at start-up, and checks that no record is missing.
+     *
+     * @throws IOException that names {@code file} and the cause, if it is unreadable or invalid
+     */
+    public static Backup open(Path file) throws IOException {
+        // The first pass rejects a damaged file before any of it is stored.
+        BackupReader.readChunks(file, _ -> {});
+        ScratchStore scratch = new ScratchStore();
+        try {
+            ReplicaStore.Import storeImport = scratch.getStore().beginImport();
+            BackupHeader header = BackupReader.readChunks(
+                    file, chunk -> storeImport.addChunk(chunk).join());
+            storeImport.install(LogPosition.START).join();
+            DomainState state = new DomainState(header.domain(), scratch.getStore(), _ -> {});
+            Preconditions.checkState(state.isBootstrapped(), "it has no configuration");
+            ConfigValidator.validate(header.domain(), state.getConfig().getMessage());
+            checkRecordCounts(scratch.getStore(), state.getHeader());
+            return new Backup(header, scratch, state);
+        } catch (IOException | RuntimeException failure) {
+            scratch.close();
+            throw BackupReader.createError(
+                    file, String.valueOf(Throwables.getRootCause(failure).getMessage()), failure);
+        }
+    }
+
+    public BackupHeader getHeader() {
+        return header;
+    }
+
+    public DomainState getState() {
+        return state;
+    }
+
+    /**
+     * Changes the configuration that {@link #restoreNode} writes, and records that in the domain's list of changes.
+     *
+     * @throws io.bwbroker.core.InvalidInputException if the result would be invalid
+     */
+    public void changeConfig(ConfigChange change, Instant time) {
+        ConfigValidator.validate(
+                header.domain(),
+                ConfigEditor.applyChange(header.domain(), state.getConfig().getMessage(), change));
+        ConfigChangeEntry.Builder entry = ConfigChangeEntry.newBuilder()
+                .setSeq(state.getHeader().getConfigChangeCount() + 1)
+                .setActor(RESTORE_ACTOR)
+                .setChange(change)
+                .setTimeMs(time.toEpochMilli());
+        state.applyCommittedEntry(LogEntry.newBuilder()
+                .setFormatVersion(DomainState.FORMAT_VERSION)
+                .addRecords(LogRecord.newBuilder().setConfigChange(entry))
+                .build()
+                .toByteArray());
+        scratch.getStore().markApplied(LogPosition.START);
+    }
+
+    /** Fills {@code dataDirectory}, which has no state. Every node of the domain must get the same {@code position}. */
+    public void restoreNode(Path dataDirectory, LogPosition position) throws IOException {
+        try (OfflineReplica replica = new OfflineReplica(dataDirectory)) {
+            copyStore(scratch.getStore(), replica.getStore(), position);
+            replica.startLogAfterStore();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        scratch.close();
+    }
+
+    static void copyStore(ReplicaStore source, ReplicaStore target, LogPosition position) {
+        ReplicaStore.Import storeImport = target.beginImport();
+        try (StoreSnapshot snapshot = source.openSnapshot()) {
+            ByteString key = ByteString.EMPTY;
+            while (key != null) {
+                StoreSnapshot.Chunk chunk = snapshot.readChunk(key, 1 << 20);
+                storeImport.addChunk(chunk.data()).join();
+                key = chunk.nextKey();
+            }
+        }
+        storeImport.install(position).join();
+    }
+
+    private static void checkRecordCounts(ReplicaStore store, StateHeader counts) {
+        checkRecordCount(store, Table.DECISION, Decision.parser(), counts.getDecisionCount());
+        checkRecordCount(store, Table.CHARGE, LedgerEntry.parser(), counts.getChargeCount());
+        checkRecordCount(store, Table.CREDIT, LedgerEntry.parser(), counts.getCreditCount());
+        checkRecordCount(store, Table.CONFIG_CHANGE, ConfigChangeEntry.parser(), counts.getConfigChangeCount());
+    }
+
+    private static void checkRecordCount(
+            ReplicaStore store, Table table, Parser<? extends MessageLite> parser, long expectedCount) {
+        long[] count = {0};
+        store.scan(table.getFirstKey(), table.getEndKey(), parser, _ -> {
+            count[0]++;
+            return true;
+        });
+        Preconditions.checkState(
+                count[0] == expectedCount, "table %s has %s rows, expected %s", table, count[0], expectedCount);
+    }
+}

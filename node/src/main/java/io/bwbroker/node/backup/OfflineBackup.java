@@ -1,0 +1,45 @@
+package io.bwbroker.node.backup;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Preconditions;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.node.api.json.Json;
+import io.bwbroker.node.replication.OfflineReplica;
+import io.bwbroker.node.replication.ReplicaDirectory;
+import io.bwbroker.node.storage.ReplicaStore;
+import io.bwbroker.node.storage.StoreSnapshot;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** Makes a backup from the data directory of one stopped node, for a domain that can no longer elect a leader. */
+public final class OfflineBackup {
+    private OfflineBackup() {}
+
+    /**
+     * Writes the node's store and its whole log to {@code output}. The node's state stays as it is.
+     *
+     * @throws IllegalStateException if the node runs or its state is incomplete
+     */
+    public static void writeBackup(String domainId, Path dataDirectory, OutputStream output) throws IOException {
+        Preconditions.checkState(ReplicaDirectory.hasState(dataDirectory), "data directory %s is empty", dataDirectory);
+        try (OfflineReplica replica = new OfflineReplica(dataDirectory);
+                ScratchStore scratch = new ScratchStore()) {
+            Preconditions.checkState(
+                    replica.isComplete(),
+                    "data directory %s is incomplete, because its node was recovering",
+                    dataDirectory);
+            ReplicaStore store = scratch.getStore();
+            Backup.copyStore(replica.getStore(), store, replica.getStore().getAppliedPosition());
+            DomainState state = new DomainState(domainId, store, _ -> {});
+            replica.replayLog(store, state::applyCommittedEntry);
+            Preconditions.checkState(state.isBootstrapped(), "data directory %s has never been used", dataDirectory);
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                JsonGenerator json = Json.createGenerator(output);
+                new BackupWriter(snapshot, domainId, Instant.now().getEpochSecond()).writeChunk(json, () -> false);
+                json.flush();
+            }
+        }
+    }
+}

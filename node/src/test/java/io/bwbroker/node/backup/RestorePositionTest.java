@@ -1,0 +1,32 @@
+package io.bwbroker.node.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bwbroker.node.storage.LogPosition;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestorePositionTest {
+    private static final Instant BACKUP_TIME = Instant.parse("2027-03-06T00:00:00Z");
+    private static final BackupHeader HEADER = new BackupHeader("north", BACKUP_TIME.getEpochSecond(), 12);
+
+    @Test
+    void secondRestoreOfOneBackupStartsAfterTheFirst() {
+        LogPosition first = RestorePosition.computePosition(HEADER, BACKUP_TIME.plusSeconds(60));
+        LogPosition second = RestorePosition.computePosition(HEADER, BACKUP_TIME.plusSeconds(660));
+
+        assertThat(first.term()).isGreaterThan(HEADER.term() + 1_000_000);
+        assertThat(second.term() - first.term()).isEqualTo(600);
+        assertThat(second.offset() - first.offset()).isGreaterThan(600_000_000L);
+    }
+
+    @Test
+    void rejectsAClockThatGivesNoSafeTerm() {
+        for (Instant now : List.of(BACKUP_TIME.minusSeconds(3600), Instant.parse("2100-01-01T00:00:00Z"))) {
+            assertThatThrownBy(() -> RestorePosition.computePosition(HEADER, now))
+                    .hasMessageContaining("correct the clock");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# Run with: promtool test rules packaging/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: each fault fires its own alert, and the healthy domain fires none
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bwbroker", domain="healthy", instance="h1"}', values: 1x10}
+      - {series: 'bwbroker_is_leader{domain="healthy", instance="h1"}', values: 1x10}
+      - {series: 'bwbroker_oldest_hold_age_seconds{domain="healthy", instance="h1"}', values: 1x10}
+      - {series: 'bwbroker_neighbour_connected{domain="healthy", neighbour="x"}', values: 1x10}
+      - {series: 'bwbroker_recovering{domain="healthy", instance="h1"}', values: 0x10}
+      - {series: 'bwbroker_certificate_expiry_timestamp_seconds{domain="healthy"}', values: 9000000x10}
+      - {series: 'bwbroker_is_leader{domain="stalled", instance="s1"}', values: 1x10}
+      - {series: 'bwbroker_oldest_hold_age_seconds{domain="stalled", instance="s1"}', values: 0+60x10}
+      - {series: 'bwbroker_is_leader{domain="leaderless", instance="l1"}', values: 0x10}
+      - {series: 'up{job="bwbroker", domain="down", instance="d1"}', values: 0x10}
+      - {series: 'bwbroker_neighbour_connected{domain="isolated", neighbour="x"}', values: 0x10}
+      - {series: 'bwbroker_recovering{domain="recovering", instance="r1"}', values: 1x10}
+      - {series: 'bwbroker_certificate_expiry_timestamp_seconds{domain="expiring"}', values: 86400x10}
+    promql_expr_test:
+      - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="BwbrokerOldHold", domain="stalled"}', value: 1}
+          - {labels: '{alertname="BwbrokerNoLeader", domain="leaderless"}', value: 1}
+          - {labels: '{alertname="BwbrokerNoLeader", domain="down"}', value: 1}
+          - {labels: '{alertname="BwbrokerNodeDown", domain="down"}', value: 1}
+          - {labels: '{alertname="BwbrokerNeighbourUnreachable", domain="isolated"}', value: 1}
+          - {labels: '{alertname="BwbrokerNodeRecovering", domain="recovering"}', value: 1}
+          - {labels: '{alertname="BwbrokerCertificateExpiring", domain="expiring"}', value: 1}
