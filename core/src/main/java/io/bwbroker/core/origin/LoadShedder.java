@@ -14,7 +14,7 @@ final class LoadShedder {
     private static final int MIN_NEGOTIATIONS = 16;
 
     private static final long MAX_QUEUE_DELAY_MS = 500;
-    private static final long STANDING_QUEUE_MS = 200;
+    static final long STANDING_QUEUE_MS = 200;
     /** Longer than a failover. */
     private static final long MAX_SILENCE_MS = 1000;
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Negotiation extends Operation {
 
     private static final long DEADLINE_MS = 4000;
+    private static final long MAX_EXTENSION_MS = 8000;
     private static final long UNREACHABLE_RETRY_MS = 100;
 
     final Coordinator coordinator;
@@ -75,14 +76,17 @@ abstract class Negotiation extends Operation {
 
     @Override
     final void checkProgress(long nowMs) {
-        if (nowMs - startMs < DEADLINE_MS) {
+        // Under overload the answer is on its way, and a refusal would waste the work that is queued for it.
+        long queueDelayMs = unreachable == null ? coordinator.getHoldLatency().getMinimumMs(nowMs) : 0;
+        long extensionMs = queueDelayMs < LoadShedder.STANDING_QUEUE_MS ? 0 : MAX_EXTENSION_MS;
+        if (nowMs - startMs < DEADLINE_MS + extensionMs) {
             resendIfSilent(nowMs);
         } else {
             refuse(
                     unreachable != null
                             ? unreachable
                             : createRefusal(
-                                    Refusal.Reason.TIMEOUT, "no route was settled within " + DEADLINE_MS + " ms"),
+                                    Refusal.Reason.TIMEOUT, "no route was settled within " + (nowMs - startMs) + " ms"),
                     true);
         }
     }
