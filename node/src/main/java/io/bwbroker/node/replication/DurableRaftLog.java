@@ -13,6 +13,9 @@ public interface DurableRaftLog extends RaftLog {
     /** While enabled, {@code flush(false)} only starts a sync. {@code flush(true)} always waits for it. */
     void setBackgroundFlush(boolean enabled);
 
-    /** {@code listener} runs after a background sync has raised the durable end offset. */
-    void setDurabilityListener(Runnable listener);
+    /**
+     * Runs {@code listener} once, after the next background sync, in place of any earlier listener. A sync may have just
+     * finished, so read the durable end offset again after this call.
+     */
+    void notifyAfterNextSync(Runnable listener);
 }

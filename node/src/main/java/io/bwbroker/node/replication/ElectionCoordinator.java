@@ -2,7 +2,7 @@ package io.bwbroker.node.replication;
 
 import io.bwbroker.node.replication.GroupMessage.Request;
 import io.bwbroker.node.replication.GroupMessage.Response;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,7 +48,7 @@ final class ElectionCoordinator {
     private final LostDiskGuard guard;
     private final BooleanSupplier storeComplete;
 
-    private final Set<Integer> contactedMembers = new HashSet<>();
+    private final BitSet contactedMembers = new BitSet();
     private long witnessDeadlineMs = Long.MAX_VALUE;
     private long bestLogDeadlineMs = Long.MAX_VALUE;
     /** Incoming pre-votes, by sender, that wait until this follower learns whether its leader is alive. */
@@ -89,8 +89,9 @@ final class ElectionCoordinator {
     }
 
     void handleHeader(int senderIndex, MessageHeader header) {
-        if (contactedMembers.add(senderIndex)) {
-            boolean allContacted = contactedMembers.size() == environment.memberCount() - 1;
+        if (!contactedMembers.get(senderIndex)) {
+            contactedMembers.set(senderIndex);
+            boolean allContacted = contactedMembers.cardinality() == environment.memberCount() - 1;
             witnessDeadlineMs = allContacted ? 0 : Math.min(witnessDeadlineMs, clock.milliseconds() + WITNESS_WAIT_MS);
             bestLogDeadlineMs = Math.min(bestLogDeadlineMs, clock.milliseconds() + BEST_LOG_WAIT_MS);
         }
@@ -179,7 +180,7 @@ final class ElectionCoordinator {
     }
 
     private void trackState() {
-        ProspectiveState current = quorum.maybeProspectiveState().orElse(null);
+        ProspectiveState current = quorum.isProspective() ? quorum.prospectiveStateOrThrow() : null;
         if (current == prospective) {
             return;
         }
@@ -226,8 +227,10 @@ final class ElectionCoordinator {
     }
 
     private void answerHeldPreVotes() {
-        heldPreVotes.forEach(this::answerVoteRequest);
-        heldPreVotes.clear();
+        if (!heldPreVotes.isEmpty()) {
+            heldPreVotes.forEach(this::answerVoteRequest);
+            heldPreVotes.clear();
+        }
     }
 
     private void answerVoteRequest(int senderIndex, Request request) {

@@ -3,6 +3,8 @@ package io.bwbroker.node.replication;
 import io.bwbroker.core.StateMachine;
 import io.bwbroker.node.storage.LogPosition;
 import io.bwbroker.node.storage.ReplicaStore;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -14,6 +16,12 @@ final class EntryApplier {
     /** One poll applies at most one read of this size, so that a long replay does not delay heartbeats. */
     private static final int MAX_SLICE_BYTES = 64 << 10;
 
+    /** The log's bytes per batch and record, approximately. */
+    private static final int RECORD_OVERHEAD_BYTES = 70;
+
+    private record Proposal(long offset, int term, byte[] entry) {}
+
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
     private final DurableRaftLog log;
     private final ReplicaStore store;
     private final Runnable restorer;
@@ -52,6 +60,16 @@ final class EntryApplier {
         return position.offset() >= log.startOffset();
     }
 
+    /** Keeps the leader's next record, so that it is applied without a read of the log. */
+    void addProposal(int term, byte[] entry) {
+        proposals.add(new Proposal(log.endOffset().offset(), term, entry));
+    }
+
+    /** Call it when leadership is lost, because the log may then be truncated. */
+    void clearProposals() {
+        proposals.clear();
+    }
+
     /** Applies one slice of the records below {@code highWatermark}, and returns whether more remain. */
     boolean applySlice(long highWatermark) {
         // The only voter of a group commits before its sync has finished.
@@ -59,10 +77,22 @@ final class EntryApplier {
         if (position.offset() >= limitOffset || !isStoreComplete()) {
             return false;
         }
+        Proposal proposal = proposals.peek();
+        if (proposal != null && proposal.offset == position.offset()) {
+            entryConsumer.accept(proposal.entry);
+            markApplied(
+                    new LogPosition(proposal.offset + 1, proposal.term), proposal.entry.length + RECORD_OVERHEAD_BYTES);
+        } else {
+            applyFromLog(limitOffset);
+        }
+        return position.offset() < limitOffset;
+    }
+
+    private void applyFromLog(long limitOffset) {
         Records records = log.read(position.offset(), Isolation.UNCOMMITTED, MAX_SLICE_BYTES).records;
         for (RecordBatch batch : records.batches()) {
             if (batch.lastOffset() >= limitOffset) {
-                return false;
+                return;
             }
             if (batch.baseOffset() != position.offset()) {
                 throw new IllegalStateException(
@@ -76,10 +106,16 @@ final class EntryApplier {
                     }
                 }
             }
-            position = new LogPosition(batch.nextOffset(), batch.partitionLeaderEpoch());
-            appliedBytes += batch.sizeInBytes();
-            store.markApplied(position);
+            markApplied(new LogPosition(batch.nextOffset(), batch.partitionLeaderEpoch()), batch.sizeInBytes());
         }
-        return position.offset() < limitOffset;
+    }
+
+    private void markApplied(LogPosition newPosition, int byteCount) {
+        position = newPosition;
+        appliedBytes += byteCount;
+        store.markApplied(position);
+        while (!proposals.isEmpty() && proposals.element().offset < position.offset()) {
+            proposals.remove();
+        }
     }
 }

@@ -65,6 +65,7 @@ final class EntryProposer {
             leadingTerm = NOT_LEADING;
             deferredSinceMs = 0;
             transferDeadlineMs = 0;
+            applier.clearProposals();
             stateMachine.onLeadershipLost();
         }
         if (!isLeading() && quorum.isLeader() && applier.getPosition().term() == quorum.epoch()) {
@@ -119,7 +120,9 @@ final class EntryProposer {
         deferredSinceMs = 0;
         proposedEntryCount++;
         roundInProgress = true;
-        engine.appendRecord(stateMachine.pollEntry());
+        byte[] entry = stateMachine.pollEntry();
+        applier.addProposal(leadingTerm, entry);
+        engine.appendRecord(entry);
         return stateMachine.getUrgency() == StateMachine.Urgency.NONE ? ReplicaClock.NO_DEADLINE_MS : 0;
     }
 

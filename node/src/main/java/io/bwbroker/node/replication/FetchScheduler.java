@@ -6,6 +6,8 @@ import java.util.Arrays;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.raft.Isolation;
+import org.apache.kafka.raft.QuorumState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class FetchScheduler {
         long receiveTimeMs;
         /** Whether the library has seen {@code fetch}. */
         boolean submitted;
+
+        /** Whether the library has found in the current term that {@code fetch} continues the leader's log. */
+        boolean validated;
         /** The end of the follower's log, if its last record is of the current term, or else 0. */
         long matchOffset;
 
@@ -52,7 +57,7 @@ final class FetchScheduler {
     private final Follower[] followers;
     private int term;
     private long lastHighWatermark;
-    /** Since when a commit has been waiting for followers alone, or 0. */
+    /** Since when a commit has been waiting, or 0. */
     private long stallStartMs;
 
     FetchScheduler(
@@ -79,6 +84,7 @@ final class FetchScheduler {
         follower.fetch = fetch;
         follower.receiveTimeMs = clock.getElapsedMs();
         follower.submitted = false;
+        follower.validated = false;
         follower.voting = voting;
         follower.eager &= voting;
         FetchRequestData.FetchPartition partition = getPartition(fetch);
@@ -103,7 +109,7 @@ final class FetchScheduler {
                     && !isAheadOfDurableLog(follower)) {
                 follower.submitted = true;
                 // The response is discarded: sendResponses builds one that includes the entries proposed meanwhile.
-                submitFetch(fetch);
+                follower.validated = FetchMessages.isRecordsResponse(submitFetch(fetch));
             }
         }
     }
@@ -128,13 +134,40 @@ final class FetchScheduler {
                 follower.fetch = null;
                 follower.lastResponseMs = nowMs;
                 follower.logEndAtLastResponse = log.endOffset().offset();
-                links.sendMessage(follower.index, new Response(fetch.correlationId(), submitFetch(fetch)));
+                links.sendMessage(follower.index, new Response(fetch.correlationId(), createResponse(follower, fetch)));
             } else {
                 long responseTimeMs = getResponseTimeMs(follower, fetch, allEager, options.heartbeatIntervalMs());
                 delayMs = Math.min(delayMs, responseTimeMs - nowMs);
             }
         }
         return delayMs;
+    }
+
+    /** Returns whether a fetch waits for the local sync. */
+    boolean hasHeldAcknowledgement(long durableEndOffset) {
+        for (Follower follower : followers) {
+            if (follower.fetch != null && follower.matchOffset > durableEndOffset) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A validated fetch only needs its records. A heartbeat always passes the library, which tracks liveness. */
+    private FetchResponseData createResponse(Follower follower, Request fetch) {
+        QuorumState quorum = engine.getQuorum();
+        if (!follower.validated
+                || !quorum.isLeader()
+                || quorum.epoch() != term
+                || follower.matchOffset < log.startOffset()
+                || follower.matchOffset == log.endOffset().offset()) {
+            return submitFetch(fetch);
+        }
+        return FetchMessages.createRecordsResponse(
+                term,
+                quorum.leaderIdOrSentinel(),
+                engine.getHighWatermark(),
+                log.read(follower.matchOffset, Isolation.UNCOMMITTED, FetchMessages.MAX_FETCH_BYTES).records);
     }
 
     private long getResponseTimeMs(Follower follower, Request fetch, boolean allEager, long heartbeatIntervalMs) {
@@ -176,7 +209,7 @@ final class FetchScheduler {
 
         long nowMs = clock.getElapsedMs();
         long highWatermark = engine.getHighWatermark();
-        if (highWatermark >= log.getDurableEndOffset()) {
+        if (highWatermark >= log.endOffset().offset()) {
             stallStartMs = 0;
             return ReplicaClock.NO_DEADLINE_MS;
         }
@@ -223,6 +256,7 @@ final class FetchScheduler {
             stallStartMs = 0;
             for (Follower follower : followers) {
                 follower.eager = false;
+                follower.validated = false;
                 follower.matchOffset = 0;
                 follower.logEndAtLastResponse = 0;
             }
@@ -232,7 +266,7 @@ final class FetchScheduler {
     private FetchResponseData submitFetch(Request fetch) {
         FetchResponseData response = (FetchResponseData) engine.handleRequest(fetch.data());
         if (!response.responses().isEmpty()
-                && getPartition(response).errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()) {
+                && FetchMessages.getPartition(response).errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()) {
             // The library logs and swallows the failure, and the follower would retry forever.
             throw new IllegalStateException(
                     "the log cannot be read at offset=" + getPartition(fetch).fetchOffset());
@@ -240,15 +274,7 @@ final class FetchScheduler {
         return response;
     }
 
-    static FetchResponseData.PartitionData getPartition(FetchResponseData response) {
-        return response.responses().getFirst().partitions().getFirst();
-    }
-
     private static FetchRequestData.FetchPartition getPartition(Request fetch) {
-        return ((FetchRequestData) fetch.data())
-                .topics()
-                .getFirst()
-                .partitions()
-                .getFirst();
+        return FetchMessages.getPartition((FetchRequestData) fetch.data());
     }
 }

@@ -33,6 +33,10 @@ final class LogCompactor {
         checkpoint = store.getAppliedPosition();
     }
 
+    boolean isFlushing() {
+        return pendingFlush != null;
+    }
+
     void poll() {
         if (pendingFlush != null && pendingFlush.isDone()) {
             LogPosition flushedPosition = pendingFlush.join();

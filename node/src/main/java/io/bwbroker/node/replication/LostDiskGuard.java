@@ -22,12 +22,16 @@ final class LostDiskGuard {
     private static final String GUARD_NAME = "guard";
     private static final String PROGRESS_NAME = "progress";
 
+    /** A finished write does not wake the state thread, so a write that is due after it checks at this interval. */
+    private static final long WRITE_CHECK_INTERVAL_MS = 10;
+
     private final ReplicaEnvironment environment;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final VersionedMetadata metadata;
     private final ElectionStore electionStore;
     private final Progress[] records;
+    private final List<Progress> recordList;
     private boolean recovering;
     /** The offset after a new entry that a majority committed without this member, or 0 if none is known. */
     private long recoveryOffset;
@@ -48,6 +52,7 @@ final class LostDiskGuard {
         this.metadata = metadata;
         this.electionStore = electionStore;
         records = new Progress[environment.memberCount()];
+        recordList = Arrays.asList(records);
         Arrays.fill(records, Progress.INITIAL);
 
         ByteBuffer guardState = metadata.readValue(GUARD_NAME);
@@ -102,10 +107,10 @@ final class LostDiskGuard {
         return records[memberIndex];
     }
 
-    /** Returns the records to send, with the local one up to date. */
+    /** Returns a view of the records, with the local one up to date. Encode it at once. */
     List<Progress> getRecords() {
         updateLocalRecord();
-        return List.of(records);
+        return recordList;
     }
 
     /** Adopts the records that {@code senderIndex} holds, and begins recovery if they show a local loss. */
@@ -155,10 +160,7 @@ final class LostDiskGuard {
             recoveryOffset = 0;
             saveGuardState();
         }
-        if (pendingWrite != null) {
-            if (!pendingWrite.isDone()) {
-                return ReplicaClock.NO_DEADLINE_MS;
-            }
+        if (pendingWrite != null && pendingWrite.isDone()) {
             pendingWrite.join();
             pendingWrite = null;
         }
@@ -167,16 +169,13 @@ final class LostDiskGuard {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long delayMs = lastWriteMs + options.progressWriteIntervalMs() - clock.getElapsedMs();
-        if (delayMs > 0) {
-            return delayMs;
+        if (delayMs > 0 || pendingWrite != null) {
+            return delayMs > 0 ? delayMs : WRITE_CHECK_INTERVAL_MS;
         }
         List<Progress> snapshot = List.of(records);
         recordsChanged = false;
         lastWriteMs = clock.getElapsedMs();
-        pendingWrite = environment.runOnWorker(() -> {
-            writeRecords(snapshot);
-            return snapshot;
-        });
+        pendingWrite = CompletableFuture.runAsync(() -> writeRecords(snapshot), environment.worker());
         return ReplicaClock.NO_DEADLINE_MS;
     }
 

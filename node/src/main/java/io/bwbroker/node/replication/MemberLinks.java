@@ -32,20 +32,42 @@ final class MemberLinks implements GroupTransport.Listener {
         MessageHeader lastHeader;
     }
 
+    /** A class instead of a capturing lambda, which C1 allocates through a call into the VM. */
+    private final class MessageEvent implements Runnable {
+        private final int memberIndex;
+        private final ByteBuffer message;
+
+        MessageEvent(int memberIndex, ByteBuffer message) {
+            this.memberIndex = memberIndex;
+            this.message = message;
+        }
+
+        @Override
+        public void run() {
+            receiveMessage(memberIndex, message);
+        }
+    }
+
     private final GroupTransport transport;
     private final ReplicaClock clock;
-    private final Handler handler;
     private final long responseTimeoutMs;
     private final Link[] links;
     private final Queue<Runnable> events = new ArrayDeque<>();
 
-    MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock, Handler handler) {
+    @SuppressWarnings("NullAway.Init")
+    private Handler handler;
+
+    MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock) {
         this.transport = environment.transport();
         this.clock = clock;
-        this.handler = handler;
         responseTimeoutMs = options.fetchTimeoutMs() * 3L / 2;
         links = new Link[environment.memberCount()];
         Arrays.setAll(links, index -> new Link());
+    }
+
+    /** Must precede every other call. The handler's components need this object first. */
+    void setHandler(Handler newHandler) {
+        handler = newHandler;
     }
 
     @Override
@@ -64,7 +86,11 @@ final class MemberLinks implements GroupTransport.Listener {
 
     @Override
     public void onMessage(int memberIndex, ByteBuffer message) {
-        events.add(() -> receiveMessage(memberIndex, message));
+        events.add(new MessageEvent(memberIndex, message));
+    }
+
+    boolean hasEvents() {
+        return !events.isEmpty();
     }
 
     void dispatchEvents() {
@@ -119,7 +145,7 @@ final class MemberLinks implements GroupTransport.Listener {
                 sendMessage(index, new GroupMessage.Heartbeat());
             }
             delayMs = Math.min(delayMs, link.lastSendMs + HEARTBEAT_INTERVAL_MS - clock.getElapsedMs());
-            delayMs = Math.min(delayMs, link.silenceDeadlineMs - clock.milliseconds());
+            delayMs = Math.min(delayMs, clock.toElapsedDelayMs(link.silenceDeadlineMs - clock.milliseconds()));
         }
         return delayMs;
     }

@@ -9,6 +9,7 @@ import io.bwbroker.node.replication.GroupMessage.Request;
 import io.bwbroker.node.replication.GroupMessage.Response;
 import io.bwbroker.node.storage.LogPosition;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -25,12 +26,26 @@ final class MessageCodec {
     private static final byte CHUNK_REQUEST = 3;
     private static final byte CHUNK_RESPONSE = 4;
     private static final byte CHUNK_REFUSAL = 5;
+    private static final byte FETCH_REQUEST = 6;
+    private static final byte RECORDS_RESPONSE = 7;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 32;
 
     private MessageCodec() {}
 
     static ByteBuffer encodeMessage(MessageHeader header, GroupMessage message) {
+        // The two frequent messages precede the pattern switch, which is slow without the C2 compiler.
+        if (message instanceof Request request && request.data() instanceof FetchRequestData fetch) {
+            ByteBuffer output =
+                    header.encode(MAX_FIXED_BYTES).put(FETCH_REQUEST).putInt(request.correlationId());
+            return FetchMessages.writeRequest(fetch, output).flip();
+        }
+        if (message instanceof Response response && FetchMessages.isRecordsResponse(response.data())) {
+            int bodyBytes =
+                    MAX_FIXED_BYTES + FetchMessages.getRecords(response.data()).sizeInBytes();
+            ByteBuffer output = header.encode(bodyBytes).put(RECORDS_RESPONSE).putInt(response.correlationId());
+            return FetchMessages.writeRecordsResponse(response.data(), output).flip();
+        }
         ByteBuffer output = switch (message) {
             case Heartbeat heartbeat -> header.encode(MAX_FIXED_BYTES).put(HEARTBEAT);
             case Request request -> encodeRaftData(header, REQUEST, request.correlationId(), request.data());
@@ -70,6 +85,8 @@ final class MessageCodec {
                         input.get() != 0,
                         UnsafeByteOperations.unsafeWrap(input));
             case CHUNK_REFUSAL -> new ChunkRefusal(input.getLong());
+            case FETCH_REQUEST -> new Request(input.getInt(), FetchMessages.readRequest(input));
+            case RECORDS_RESPONSE -> new Response(input.getInt(), FetchMessages.readRecordsResponse(input));
             default -> throw new IllegalArgumentException("unknown message type=" + type);
         };
     }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param electable whether the sender may become leader
  * @param highWatermark the end of the committed log, or -1 if the sender does not know it
  * @param recoveryOffset the offset at which the receiver has recovered from a lost disk, or 0
+ * @param lagMs the sender's {@link ReplicaClock#getLocalLagMs}
  * @param records the latest known progress of each member
  */
 record MessageHeader(
@@ -24,9 +25,10 @@ record MessageHeader(
         long wallClockMs,
         long highWatermark,
         long recoveryOffset,
+        int lagMs,
         List<Progress> records) {
-    private static final byte FORMAT_VERSION = 1;
-    private static final int FIXED_BYTES = 6 + Integer.BYTES + 3 * Long.BYTES;
+    private static final byte FORMAT_VERSION = 2;
+    private static final int FIXED_BYTES = 6 + 2 * Integer.BYTES + 3 * Long.BYTES;
 
     static MessageHeader readFrom(ByteBuffer input, int memberCount) {
         byte version = input.get();
@@ -36,7 +38,9 @@ record MessageHeader(
                     + senderMemberCount + ", expected " + FORMAT_VERSION + " and " + memberCount);
         }
         Progress[] records = new Progress[memberCount];
-        Arrays.setAll(records, index -> Progress.readFrom(input));
+        for (int index = 0; index < memberCount; index++) {
+            records[index] = Progress.readFrom(input);
+        }
         return new MessageHeader(
                 input.getInt(),
                 input.get(),
@@ -46,14 +50,17 @@ record MessageHeader(
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
-                List.of(records));
+                input.getInt(),
+                Arrays.asList(records));
     }
 
     /** Returns a buffer that holds this header and has room for {@code bodyBytes} more. */
     ByteBuffer encode(int bodyBytes) {
         ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + records.size() * Progress.BYTES + bodyBytes);
         output.put(FORMAT_VERSION).put((byte) records.size());
-        records.forEach(progress -> progress.writeTo(output));
+        for (int index = 0; index < records.size(); index++) {
+            records.get(index).writeTo(output);
+        }
         return output.putInt(term)
                 .put((byte) leaderIndex)
                 .put((byte) (leading ? 1 : 0))
@@ -61,6 +68,7 @@ record MessageHeader(
                 .put((byte) (electable ? 1 : 0))
                 .putLong(wallClockMs)
                 .putLong(highWatermark)
-                .putLong(recoveryOffset);
+                .putLong(recoveryOffset)
+                .putInt(lagMs);
     }
 }

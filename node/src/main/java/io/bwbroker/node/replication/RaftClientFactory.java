@@ -1,6 +1,7 @@
 package io.bwbroker.node.replication;
 
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -33,7 +34,8 @@ import org.apache.kafka.server.common.serialization.RecordSerde;
 
 /**
  * Constructs the library's client with a static voter set. This is the only class that uses reflection: the constructor
- * that accepts a queue, a buffer pool and a {@link Random}, and the accessor of the quorum state, are package-private.
+ * that accepts a queue, a buffer pool and a {@link Random}, and the accessor of the quorum state, are package-private,
+ * and the scan for voter changes has no switch.
  */
 final class RaftClientFactory {
     private static final String CLUSTER_ID = "bwbroker";
@@ -41,7 +43,6 @@ final class RaftClientFactory {
     /** Bounds how long a follower that is not the preferred successor waits after the leader resigned. */
     private static final int RESIGNATION_BACKOFF_MAX_MS = 80;
 
-    private static final int MAX_FETCH_BYTES = 1 << 20;
     private static final List<String> SENSOR_NAMES =
             List.of("commit-latency", "election-latency", "fetch-records", "append-records", "poll-idle-ratio");
 
@@ -143,7 +144,24 @@ final class RaftClientFactory {
             throw new LinkageError("kafka-raft lacks the constructor of version 4.4.0", exception);
         }
         client.initialize(voters, electionStore, createDisabledMetrics(time), ignoredStaticVoters -> {});
+        disableVoterSetScan(client);
         return client;
+    }
+
+    /**
+     * After every append the library reads, checksums and decodes the new batches again, only to find changes of the
+     * voter set. A static voter set has none, so the scan's position is moved past every offset.
+     */
+    private static void disableVoterSetScan(KafkaRaftClient<?> client) {
+        try {
+            Field scanner = KafkaRaftClient.class.getDeclaredField("partitionState");
+            scanner.setAccessible(true);
+            Field nextOffset = scanner.getType().getDeclaredField("nextOffset");
+            nextOffset.setAccessible(true);
+            nextOffset.setLong(scanner.get(client), Long.MAX_VALUE);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("kafka-raft lacks the partitionState.nextOffset field of version 4.4.0", exception);
+        }
     }
 
     static QuorumState getQuorumState(KafkaRaftClient<?> client) {
@@ -171,7 +189,7 @@ final class RaftClientFactory {
                 QuorumConfig.QUORUM_LINGER_MS_CONFIG,
                 0,
                 QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
-                MAX_FETCH_BYTES);
+                FetchMessages.MAX_FETCH_BYTES);
         return new QuorumConfig(new AbstractConfig(QuorumConfig.CONFIG_DEF, values, false));
     }
 

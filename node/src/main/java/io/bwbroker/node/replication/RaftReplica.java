@@ -1,22 +1,13 @@
 package io.bwbroker.node.replication;
 
 import io.bwbroker.core.StateMachine;
-import io.bwbroker.node.replication.GroupMessage.ChunkRefusal;
-import io.bwbroker.node.replication.GroupMessage.ChunkRequest;
-import io.bwbroker.node.replication.GroupMessage.ChunkResponse;
-import io.bwbroker.node.replication.GroupMessage.Heartbeat;
 import io.bwbroker.node.replication.GroupMessage.Request;
-import io.bwbroker.node.replication.GroupMessage.Response;
 import io.bwbroker.node.storage.MetadataStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.VoteRequestData;
-import org.apache.kafka.common.message.VoteResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +20,7 @@ public final class RaftReplica implements Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
 
     private final ReplicaEnvironment environment;
+    private final StateMachine stateMachine;
     private final DurableRaftLog log;
     private final ReplicaClock clock;
     private final MajorityClock majorityClock;
@@ -37,10 +29,10 @@ public final class RaftReplica implements Replica {
     private final QuorumState quorum;
     private final MemberLinks links;
     private final EntryApplier applier;
+    private final ApplyScheduler applyScheduler;
     private final EntryProposer proposer;
     private final FetchScheduler fetches;
     private final ElectionCoordinator elections;
-    private final RecoveryBarriers barriers;
     private final LogCompactor compactor;
     private final StoreExporter exporter;
     private final StoreImporter importer;
@@ -48,6 +40,12 @@ public final class RaftReplica implements Replica {
     private Status status;
     private int lastTermWithLeader = -1;
     private long leaderChangeCount;
+
+    /** The state machine's urgency at the end of the last full poll. */
+    private StateMachine.Urgency lastUrgency = StateMachine.Urgency.NONE;
+
+    /** Whether the next poll may have work that no message, deadline or change of urgency announces. */
+    private boolean awaitingCompletion = true;
 
     /**
      * Restores {@code stateMachine} from the store and registers with the transport, which must not be connected yet.
@@ -57,6 +55,7 @@ public final class RaftReplica implements Replica {
     public RaftReplica(
             ReplicaEnvironment environment, ReplicaStorage storage, StateMachine stateMachine, ReplicaOptions options) {
         this.environment = environment;
+        this.stateMachine = stateMachine;
         log = storage.log();
         clock = new ReplicaClock(environment.monotonicNanos());
         majorityClock = new MajorityClock(environment, clock);
@@ -67,21 +66,34 @@ public final class RaftReplica implements Replica {
 
         engine = new RaftEngine(environment, options, clock, log, electionStore);
         quorum = engine.getQuorum();
-        links = new MemberLinks(environment, options, clock, new MessageRouter());
+        links = new MemberLinks(environment, options, clock);
         applier = new EntryApplier(storage, stateMachine);
+        applyScheduler = new ApplyScheduler(options, clock, applier);
         proposer = new EntryProposer(options, clock, log, engine, applier, stateMachine);
         fetches = new FetchScheduler(environment, options, clock, log, engine, links);
         elections = new ElectionCoordinator(
                 environment, options, clock, log, engine, links, guard, applier::isStoreComplete);
-        barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
+        RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
         compactor = new LogCompactor(options, clock, storage, applier);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
         importer = new StoreImporter(environment, clock, storage, applier, engine, links);
 
+        links.setHandler(new MessageRouter(
+                environment,
+                clock,
+                majorityClock,
+                engine,
+                quorum,
+                links,
+                guard,
+                elections,
+                fetches,
+                barriers,
+                applyScheduler,
+                exporter,
+                importer));
         applier.restoreState();
         status = new Status(isRecovering() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
-        // The call only has to wake the state thread: the poll that follows reads the durable end offset.
-        log.setDurabilityListener(() -> {});
         environment.transport().setListener(links);
     }
 
@@ -101,14 +113,26 @@ public final class RaftReplica implements Replica {
 
     @Override
     public long poll() {
-        clock.beginPoll();
+        if (!awaitingCompletion && !links.hasEvents() && stateMachine.getUrgency() == lastUrgency) {
+            long remainingNanos = clock.readRemainingNanos();
+            if (remainingNanos > 0) {
+                return remainingNanos;
+            }
+        }
+        return pollComponents();
+    }
+
+    private long pollComponents() {
+        clock.beginPoll(quorum.isFollower() || quorum.isLeader());
+        long durableEndOffset = log.getDurableEndOffset();
         links.dispatchEvents();
         sendRequests();
         long delayMs = elections.poll();
         fetches.submitAcknowledgements();
 
         proposer.updateLeadership();
-        if (applier.applySlice(engine.getHighWatermark())) {
+        boolean readyFollower = quorum.isFollower() && status.ready() && status.term() == quorum.epoch();
+        if (applyScheduler.applyDueEntries(engine.getHighWatermark(), readyFollower)) {
             delayMs = 0;
         }
         proposer.updateLeadership();
@@ -126,7 +150,18 @@ public final class RaftReplica implements Replica {
         delayMs = Math.min(delayMs, links.poll());
         proposer.updateLeadership();
         publishStatus();
-        return clock.endPoll(engine.getChannel().hasUnsentRequest() ? 0 : Math.min(delayMs, engine.getDelayMs()));
+        boolean awaitingSync = fetches.hasHeldAcknowledgement(durableEndOffset)
+                || (quorum.isLeader() && engine.getHighWatermark() > durableEndOffset);
+        if (awaitingSync) {
+            // The listener only has to wake the state thread: the poll that follows reads the durable end offset.
+            log.notifyAfterNextSync(() -> {});
+        }
+        if (engine.getChannel().hasUnsentRequest() || (awaitingSync && log.getDurableEndOffset() != durableEndOffset)) {
+            delayMs = 0;
+        }
+        lastUrgency = stateMachine.getUrgency();
+        awaitingCompletion = awaitingSync || compactor.isFlushing() || exporter.isExporting() || importer.isImporting();
+        return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
     }
 
     private void sendRequests() {
@@ -219,6 +254,7 @@ public final class RaftReplica implements Replica {
     public void transferLeadership() {
         if (environment.memberCount() > 1) {
             proposer.beginTransfer();
+            awaitingCompletion = true;
         }
     }
 
@@ -228,102 +264,5 @@ public final class RaftReplica implements Replica {
         exporter.close();
         engine.close();
         guard.flushRecords();
-    }
-
-    /** Checks each message's header, and then passes the message to the component that handles it. */
-    private final class MessageRouter implements MemberLinks.Handler {
-        @Override
-        public MessageHeader createHeader(int receiverIndex) {
-            return new MessageHeader(
-                    quorum.epoch(),
-                    quorum.leaderIdOrSentinel(),
-                    quorum.isLeader(),
-                    guard.isRecovering(),
-                    elections.isElectable(),
-                    environment.wallClockMs().getAsLong(),
-                    engine.getHighWatermark(),
-                    barriers.getRecoveryOffset(receiverIndex),
-                    guard.getRecords());
-        }
-
-        @Override
-        public void handleMessage(int senderIndex, MessageHeader header, GroupMessage message) {
-            boolean senderDiskLost =
-                    header.diskLost() || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
-            guard.mergeRecords(senderIndex, header.records());
-            guard.offerRecoveryOffset(header.recoveryOffset());
-            majorityClock.recordTime(senderIndex, header.wallClockMs());
-            elections.handleHeader(senderIndex, header);
-            switch (message) {
-                case Heartbeat heartbeat -> {}
-                case Request request -> handleRequest(senderIndex, request, senderDiskLost);
-                case Response response -> handleResponse(senderIndex, header, response);
-                case ChunkRequest request -> exporter.handleRequest(senderIndex, request);
-                case ChunkResponse chunk -> importer.handleChunk(senderIndex, chunk);
-                case ChunkRefusal refusal -> importer.handleRefusal(senderIndex, refusal);
-            }
-        }
-
-        @Override
-        public void handleDisconnect(int memberIndex) {
-            engine.getChannel().failRequest(memberIndex);
-            fetches.handleDisconnect(memberIndex);
-            elections.handleDisconnect(memberIndex);
-            barriers.clearBarrier(memberIndex);
-            exporter.cancelExports(memberIndex);
-            importer.handleSourceFailure(memberIndex);
-            guard.expediteWrite();
-        }
-
-        private void handleRequest(int senderIndex, Request request, boolean senderDiskLost) {
-            if (request.data() instanceof FetchRequestData) {
-                fetches.addFetch(senderIndex, request, !(senderDiskLost && guard.excludesRecoveringMembers()));
-                if (senderDiskLost) {
-                    barriers.requireBarrier(senderIndex);
-                } else {
-                    barriers.clearBarrier(senderIndex);
-                }
-            } else if (request.data() instanceof VoteRequestData) {
-                elections.handleVoteRequest(senderIndex, request, senderDiskLost);
-            } else {
-                links.sendMessage(
-                        senderIndex, new Response(request.correlationId(), engine.handleRequest(request.data())));
-            }
-        }
-
-        private void handleResponse(int senderIndex, MessageHeader header, Response response) {
-            ApiMessage data = response.data();
-            if (data instanceof VoteResponseData && !elections.acceptsVoteResponse()) {
-                data = RequestChannel.createUnavailableResponse(data);
-            } else if (namesForgottenLeadership(header)
-                    && data instanceof VoteResponseData vote
-                    && quorum.isProspective()) {
-                // In a group of two, the pre-vote must still count: this member may be the only one that can win.
-                vote.topics().forEach(topic -> topic.partitions().getFirst().setLeaderId(-1));
-            } else if (namesForgottenLeadership(header)) {
-                data = RequestChannel.createUnavailableResponse(data);
-            } else if (data instanceof FetchResponseData fetchResponse && causesTruncation(fetchResponse)) {
-                guard.saveGuardState();
-            }
-            engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
-            engine.runDueWork();
-        }
-
-        /** The library throws when it hears that it leads a term that its disk has lost. */
-        private boolean namesForgottenLeadership(MessageHeader header) {
-            int localIndex = environment.localIndex();
-            return header.leaderIndex() == localIndex
-                    && (header.term() > quorum.epoch()
-                            || (header.term() == quorum.epoch() && quorum.leaderIdOrSentinel() != localIndex));
-        }
-
-        private static boolean causesTruncation(FetchResponseData response) {
-            if (response.responses().isEmpty()) {
-                return false;
-            }
-            FetchResponseData.PartitionData partition = FetchScheduler.getPartition(response);
-            return partition.divergingEpoch().epoch() >= 0
-                    || partition.snapshotId().epoch() >= 0;
-        }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Properties;
  *     replicates to every follower eagerly
  * @param promotionDelayMs how long an eager follower may delay a commit before a lazy follower replaces it
  * @param reportHighWatermarkEagerly whether a fetch is answered only to report a new high watermark
+ * @param followerApplyIntervalMs how long a follower collects committed entries before it applies them
  * @param progressWriteIntervalMs the minimum time between two writes of the members' progress counters
  * @param checkpointIntervalBytes the log bytes between two store flushes; the log retains one to two intervals
  * @param checkpointIntervalEntries the same limit in entries
@@ -36,6 +37,7 @@ public record ReplicaOptions(
         int lazyReplicationIntervalMs,
         int promotionDelayMs,
         boolean reportHighWatermarkEagerly,
+        int followerApplyIntervalMs,
         int progressWriteIntervalMs,
         int checkpointIntervalBytes,
         int checkpointIntervalEntries,
@@ -52,6 +54,7 @@ public record ReplicaOptions(
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
         requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
         requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
+        requireRange("followerApplyIntervalMs", followerApplyIntervalMs, 0, 10_000);
         requireRange("progressWriteIntervalMs", progressWriteIntervalMs, 0, 60_000);
         requireRange("checkpointIntervalBytes", checkpointIntervalBytes, 1, Integer.MAX_VALUE);
         requireRange("checkpointIntervalEntries", checkpointIntervalEntries, 1, Integer.MAX_VALUE);
@@ -60,8 +63,9 @@ public record ReplicaOptions(
 
     /** Reads each value from the key {@code bwbroker.NAME}, and uses its default if the key is absent. */
     public static ReplicaOptions fromProperties(Properties properties) {
+        int heartbeatIntervalMs = readInteger(properties, "heartbeatIntervalMs", 180);
         return new ReplicaOptions(
-                readInteger(properties, "heartbeatIntervalMs", 180),
+                heartbeatIntervalMs,
                 readInteger(properties, "fetchTimeoutMs", 550),
                 readInteger(properties, "electionTimeoutMs", 200),
                 readBoolean(properties, "electOnDisconnect", true),
@@ -70,11 +74,12 @@ public record ReplicaOptions(
                 readInteger(properties, "pacingPercent", 100),
                 readInteger(properties, "maxPacingPauseMs", 8),
                 readInteger(properties, "deferredEntryDelayMs", 50),
-                readInteger(properties, "lazyReplicationIntervalMs", 100),
+                readInteger(properties, "lazyReplicationIntervalMs", heartbeatIntervalMs),
                 readInteger(properties, "promotionDelayMs", 25),
                 // Lets followers apply an entry up to one heartbeat earlier. Off because no client reads a follower and
                 // it adds a round trip per entry; turn it on if one does. See journal/replication-engine.md.
                 readBoolean(properties, "reportHighWatermarkEagerly", false),
+                readInteger(properties, "followerApplyIntervalMs", 300),
                 readInteger(properties, "progressWriteIntervalMs", 500),
                 readInteger(properties, "checkpointIntervalBytes", 32 << 20),
                 readInteger(properties, "checkpointIntervalEntries", 50_000),

@@ -71,6 +71,10 @@ final class StoreExporter {
                 environment.runOnWorker(() -> export.snapshot.readChunk(fromKey, options.transferChunkBytes()));
     }
 
+    boolean isExporting() {
+        return !exports.isEmpty();
+    }
+
     void cancelExports(int memberIndex) {
         exports.forEach(export -> export.finished |= export.memberIndex == memberIndex);
     }

@@ -72,6 +72,10 @@ final class StoreImporter {
         this.links = links;
     }
 
+    boolean isImporting() {
+        return transfer != null;
+    }
+
     void handleChunk(int senderIndex, ChunkResponse chunk) {
         if (transfer != null && transfer.id == chunk.transferId() && transfer.sourceIndex == senderIndex) {
             transfer.receivedChunk = chunk;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.StateMachine.Urgency;
 import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,21 @@ class CommitTest {
             assertThat(fixture.commitEntries(10)).isLessThan(60);
             fixture.group.resumeMember(follower);
         }
+    }
+
+    @Test
+    void followersApplyInBatches() {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        HistoryStateMachine follower = fixture.group.getStateMachine(fixture.getFollower(1));
+        Set<Long> appliedCounts = new HashSet<>();
+        fixture.startLoad(5);
+        for (int elapsedMs = 0; elapsedMs < 3000; elapsedMs++) {
+            fixture.scheduler.runFor(1);
+            appliedCounts.add((long) follower.getAppliedCount());
+        }
+        fixture.stopLoad();
+        assertThat(appliedCounts).hasSizeBetween(6, 12);
+        assertThat(fixture.awaitConvergence()).isLessThan(700);
     }
 
     @Test

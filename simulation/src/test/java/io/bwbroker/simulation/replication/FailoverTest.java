@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.node.replication.Replica.Role;
 import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are virtual time, so they do not depend on the machine. */
 class FailoverTest {
     private static final int SEED_COUNT = 20;
+    private static final long STARVATION_MS = 20_000;
+    private static final long MAX_STALL_MS = 1500;
 
     /** Runs {@code scenario} for each seed on a group under load, or on an idle one for odd seeds. */
     private static void runSeeds(int memberCount, Consumer<GroupFixture> scenario) {
@@ -118,6 +121,36 @@ class FailoverTest {
             fixture.group.healPartitions();
             assertLeaderStays(fixture);
         });
+    }
+
+    /** Each member runs for 10 ms between stalls, whose limit grows to nearly three times the fetch timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void starvationCausesNoElectionAndFailoverIsFastAgainAfterIt(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            Random random = new Random(fixture.scheduler.getNowMs());
+            long startMs = fixture.scheduler.getNowMs();
+            fixture.getRunningMembers().forEach(index -> stallRepeatedly(fixture, index, random, startMs));
+            fixture.scheduler.runFor(STARVATION_MS + 10_000);
+            assertLeaderStays(fixture);
+            if (memberCount > 2) {
+                int leader = fixture.group.findLeader();
+                fixture.group.pauseMember(leader);
+                assertThat(awaitNewLeader(fixture, leader)).isLessThan(650);
+            }
+        });
+    }
+
+    private static void stallRepeatedly(GroupFixture fixture, int index, Random random, long startMs) {
+        long elapsedMs = fixture.scheduler.getNowMs() - startMs;
+        if (elapsedMs >= STARVATION_MS) {
+            return;
+        }
+        long stallMs = random.nextLong(Math.min(150 + elapsedMs / 5, MAX_STALL_MS));
+        fixture.group.pauseMember(index);
+        fixture.scheduler.scheduleTask(TimeUnit.MILLISECONDS.toNanos(stallMs), () -> fixture.group.resumeMember(index));
+        fixture.scheduler.scheduleTask(
+                TimeUnit.MILLISECONDS.toNanos(stallMs + 10), () -> stallRepeatedly(fixture, index, random, startMs));
     }
 
     private static void assertLeaderStays(GroupFixture fixture) {

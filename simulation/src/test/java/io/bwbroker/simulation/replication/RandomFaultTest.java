@@ -2,6 +2,7 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.replication.ReplicaOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +108,7 @@ class RandomFaultTest {
 
         /** Stays within the documented limits: one lost disk at a time, and a rollback only with a witness. */
         private void loseDisk(int index) {
-            if (lostDiskIndex >= 0 && group.getStatus(lostDiskIndex).ready()) {
+            if (lostDiskIndex >= 0 && hasRecovered(lostDiskIndex)) {
                 lostDiskIndex = -1;
             }
             if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
@@ -123,6 +124,12 @@ class RandomFaultTest {
                 group.startMember(index);
                 fixture.scheduler.runFor(250);
             }
+        }
+
+        /** In a group of two, a member whose rollback is still undetected may leave its peer with the only copy. */
+        private boolean hasRecovered(int index) {
+            Replica.Status status = group.getStatus(index);
+            return status.ready() || (memberCount > 2 && status.role() != Replica.Role.RECOVERING);
         }
 
         private void removeFaults() {

@@ -37,7 +37,7 @@ public final class SimulatedProcess {
         this.wallClockMs = wallClockMs;
         this.diskLatencyNanos = diskLatencyNanos;
         storage = new ReplicaStorage(
-                new SimulatedRaftLog(disk, this::executeAfterDiskAccess),
+                new SimulatedRaftLog(disk, this::executeInBackground, this::execute),
                 new SimulatedStore(disk, this::executeAfterDiskAccess),
                 disk);
     }
@@ -87,6 +87,17 @@ public final class SimulatedProcess {
 
     void executeAfterDiskAccess(Runnable task) {
         scheduler.scheduleTask(diskLatencyNanos.getAsLong(), () -> execute(task));
+    }
+
+    /** Runs {@code task} after a disk access. It does not wake the state thread, unless the process is paused. */
+    void executeInBackground(Runnable task) {
+        scheduler.scheduleTask(diskLatencyNanos.getAsLong(), () -> {
+            if (paused) {
+                execute(task);
+            } else if (running) {
+                task.run();
+            }
+        });
     }
 
     ReplicaStorage getStorage() {

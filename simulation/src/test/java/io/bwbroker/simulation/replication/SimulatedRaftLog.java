@@ -31,11 +31,13 @@ final class SimulatedRaftLog implements DurableRaftLog {
     private final Executor diskThread;
     private long highWatermark;
     private boolean backgroundFlush;
-    private Runnable durabilityListener = () -> {};
+    private Runnable syncListener;
+    private final Executor stateThread;
     private int truncationCount;
 
-    /** {@code diskThread} runs a task on the state thread after the duration of a sync. */
-    SimulatedRaftLog(SimulatedDisk disk, Executor diskThread) {
+    /** {@code diskThread} runs a task after the duration of a sync, without waking {@code stateThread}. */
+    SimulatedRaftLog(SimulatedDisk disk, Executor diskThread, Executor stateThread) {
+        this.stateThread = stateThread;
         this.disk = disk;
         this.diskThread = diskThread;
         highWatermark = startOffset();
@@ -167,7 +169,10 @@ final class SimulatedRaftLog implements DurableRaftLog {
         diskThread.execute(() -> {
             if (truncationCount == expectedTruncationCount && endOffset > disk.durableEndOffset) {
                 disk.durableEndOffset = endOffset;
-                durabilityListener.run();
+                if (syncListener != null) {
+                    stateThread.execute(syncListener);
+                    syncListener = null;
+                }
             }
         });
     }
@@ -183,8 +188,8 @@ final class SimulatedRaftLog implements DurableRaftLog {
     }
 
     @Override
-    public void setDurabilityListener(Runnable listener) {
-        durabilityListener = listener;
+    public void notifyAfterNextSync(Runnable listener) {
+        syncListener = listener;
     }
 
     @Override

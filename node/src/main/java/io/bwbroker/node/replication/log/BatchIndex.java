@@ -55,6 +55,12 @@ final class BatchIndex {
 
     /** Returns the index of the first entry that ends after {@code offset}, or {@link #size}. */
     int findByOffset(long offset) {
+        // Nearly every read is of the last entry or of the end of the log.
+        for (int index = entries.size(); index > 0 && index >= entries.size() - 1; index--) {
+            if (entries.get(index - 1).endOffset <= offset) {
+                return index;
+            }
+        }
         return findFirst(entry -> entry.endOffset > offset);
     }
 

@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,8 @@ final class FrameWriter implements AutoCloseable {
     private final SegmentDirectory directory;
     private final SegmentAllocator allocator;
     private final FailureLatch failureLatch;
-    private final Runnable onBackgroundWrite;
+    private final Executor stateThread;
+    private final AtomicReference<@Nullable Runnable> syncListener = new AtomicReference<>();
     private final ExecutorService executor = BackgroundThreads.createSerialExecutor("log-writer");
     private final Runnable backgroundTask = this::writeInBackground;
     private volatile long durableEndOffset;
@@ -47,23 +50,27 @@ final class FrameWriter implements AutoCloseable {
     private @Nullable Segment openSegment;
     private @Nullable FileChannel channel;
 
-    /** {@code onBackgroundWrite} runs on the background thread after it has made a frame durable. */
     FrameWriter(
             SegmentDirectory directory,
             long position,
             long endOffset,
             FailureLatch failureLatch,
-            Runnable onBackgroundWrite) {
+            Executor stateThread) {
         this.directory = directory;
         this.allocator = new SegmentAllocator(directory, failureLatch);
         this.framePosition = position;
         this.durableEndOffset = endOffset;
         this.failureLatch = failureLatch;
-        this.onBackgroundWrite = onBackgroundWrite;
+        this.stateThread = stateThread;
     }
 
     long getDurableEndOffset() {
         return durableEndOffset;
+    }
+
+    /** Runs {@code listener} on the state thread once the background thread has made another frame durable. */
+    void notifyAfterNextSync(Runnable listener) {
+        syncListener.set(listener);
     }
 
     /** Adds an operation, after which the log ends at {@code newEndOffset}, and returns the location of its body. */
@@ -100,8 +107,9 @@ final class FrameWriter implements AutoCloseable {
 
     private void writeInBackground() {
         try {
-            if (writeOpenFrame()) {
-                onBackgroundWrite.run();
+            Runnable listener = writeOpenFrame() ? syncListener.getAndSet(null) : null;
+            if (listener != null) {
+                stateThread.execute(listener);
             }
         } catch (RuntimeException exception) {
             failureLatch.reportFailure(exception);
@@ -113,7 +121,7 @@ final class FrameWriter implements AutoCloseable {
         if (parts.isEmpty()) {
             return null;
         }
-        Frame frame = new Frame(framePosition, parts.toArray(new byte[0][]), endOffset, releasePosition);
+        Frame frame = new Frame(framePosition, parts.toArray(new byte[parts.size()][]), endOffset, releasePosition);
         framePosition += Sectors.getFrameBytes(payloadLength);
         parts.clear();
         payloadLength = 0;
@@ -150,8 +158,9 @@ final class FrameWriter implements AutoCloseable {
             writeBuffer = DurableFiles.allocateBlocks(Math.min(2 * frameBytes, MAX_WRITE_BYTES));
         }
         for (int offset = 0; offset < frameBytes; offset += writeBuffer.limit()) {
-            Segment segment = directory.findSegment(position + offset);
-            if (channel == null || segment != openSegment) {
+            Segment segment = openSegment;
+            if (channel == null || segment == null || !segment.contains(position + offset)) {
+                segment = directory.findSegment(position + offset);
                 closeChannel();
                 channel = directory.openForWriting(segment, DSYNC);
                 openSegment = segment;

@@ -21,6 +21,8 @@ final class SegmentAllocator implements AutoCloseable {
     private final ExecutorService executor = BackgroundThreads.createSerialExecutor("log-allocator");
     private CompletableFuture<Void> allocation = CompletableFuture.completedFuture(null);
     private CountDownLatch urgency = new CountDownLatch(0);
+    /** Up to this position the space is allocated, and no further allocation is due. */
+    private long nextCheckPosition;
 
     SegmentAllocator(SegmentDirectory directory, FailureLatch failureLatch) {
         this.directory = directory;
@@ -29,6 +31,9 @@ final class SegmentAllocator implements AutoCloseable {
 
     /** Returns once the space before {@code position} is allocated. Called by one thread at a time. */
     void awaitSpace(long position) {
+        if (position <= nextCheckPosition) {
+            return;
+        }
         do {
             failureLatch.throwIfFailed();
             boolean idle = allocation.isDone();
@@ -46,6 +51,9 @@ final class SegmentAllocator implements AutoCloseable {
                 allocation.join();
             }
         } while (directory.getEndPosition() < position);
+        if (allocation.isDone()) {
+            nextCheckPosition = directory.getEndPosition() - directory.getLastSegmentBytes();
+        }
     }
 
     /** Frees the space before the frame at {@code position}, which nothing reads any more. */

@@ -51,7 +51,6 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     private int emptyLeaderEpoch;
 
     private boolean backgroundFlush;
-    private Runnable durabilityListener = () -> {};
 
     /**
      * Opens the log in {@code directory}, and creates both if they are absent.
@@ -88,13 +87,7 @@ public final class SegmentedRaftLog implements DurableRaftLog {
         cacheBytes = options.cacheBytes();
         reader = new BatchReader(index, directory);
         failureLatch = new FailureLatch(stateThread);
-        Runnable notification = () -> durabilityListener.run();
-        writer = new FrameWriter(
-                directory,
-                recovered.nextFramePosition(),
-                getEndOffset(),
-                failureLatch,
-                () -> stateThread.execute(notification));
+        writer = new FrameWriter(directory, recovered.nextFramePosition(), getEndOffset(), failureLatch, stateThread);
         // Completes the installation of a snapshot that was fetched just before a crash.
         truncateToLatestSnapshot();
     }
@@ -111,7 +104,9 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     @Override
     public LogAppendInfo appendAsFollower(Records records, int epoch) {
         List<RecordBatch> batches = selectBatches(records, epoch);
-        batches.forEach(RecordBatch::ensureValid);
+        for (RecordBatch batch : batches) {
+            batch.ensureValid();
+        }
         return appendBatches(records, batches);
     }
 
@@ -314,8 +309,8 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     }
 
     @Override
-    public void setDurabilityListener(Runnable listener) {
-        durabilityListener = listener;
+    public void notifyAfterNextSync(Runnable listener) {
+        writer.notifyAfterNextSync(listener);
     }
 
     /** The log still holds what the snapshot covers, so freezing it does not wait for the disk. */

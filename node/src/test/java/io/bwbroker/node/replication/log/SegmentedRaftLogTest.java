@@ -53,7 +53,7 @@ class SegmentedRaftLogTest {
     void backgroundFlushNotifiesOnceTheBatchSurvivesAKill(@TempDir Path copy) throws IOException {
         AtomicLong notifiedOffset = new AtomicLong();
         log.setBackgroundFlush(true);
-        log.setDurabilityListener(() -> notifiedOffset.set(log.getDurableEndOffset()));
+        log.notifyAfterNextSync(() -> notifiedOffset.set(log.getDurableEndOffset()));
         log.appendAsLeader(createBatch(0, 1, 3, 10), 1);
         assertThat(log.getDurableEndOffset()).isZero();
         log.flush(false);
@@ -159,7 +159,7 @@ class SegmentedRaftLogTest {
         Files.createDirectory(Segment.create(directory, SEGMENT_BYTES, 0).file());
         AtomicLong notificationCount = new AtomicLong();
         log.setBackgroundFlush(true);
-        log.setDurabilityListener(notificationCount::incrementAndGet);
+        log.notifyAfterNextSync(notificationCount::incrementAndGet);
         log.appendAsLeader(createBatch(0, 1, 1, SEGMENT_BYTES), 1);
         log.flush(false);
         assertThatThrownBy(() -> stateThread.runUntil(() -> false)).isInstanceOf(UncheckedIOException.class);
