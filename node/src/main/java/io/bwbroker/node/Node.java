@@ -107,6 +107,11 @@ final class Node {
                 replica,
                 peers.getNeighbours(),
                 fatalErrorHandler));
+        // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
+        // See journal/long-life.md.
+        if (Boolean.parseBoolean(properties.getProperty("bwbroker.trimHeap"))) {
+            HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset());
+        }
     }
 
     /** Opens both ports and then writes the PID file, so that a node that cannot start leaves another's file alone. */

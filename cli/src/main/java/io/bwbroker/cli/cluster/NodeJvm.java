@@ -40,7 +40,9 @@ public final class NodeJvm {
             "-XX:Tier3InvocationThreshold=8",
             "-XX:Tier3MinInvocationThreshold=4",
             "-XX:Tier3CompileThreshold=200",
-            // The old generation costs memory only as it fills, and growing it takes a full collection.
+            // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
+            "-Dbwbroker.trimHeap=true",
+            "-XX:-ShrinkHeapInSteps",
             "-Xms80m",
             "-Xmn14m",
             "-XX:MaxTenuringThreshold=1",

@@ -1,0 +1,57 @@
+package io.bwbroker.node;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the garbage in the old generation. The serial collector grows it to {@code -Xmx} before it collects it, so
+ * without this every node would eventually occupy its maximum heap. See journal/long-life.md.
+ */
+final class HeapTrimmer {
+    static final long MAX_GARBAGE_BYTES = 40L << 20;
+    /** A full collection pauses the node, so it waits for the end of a burst, but at most for this many checks. */
+    static final int MAX_BUSY_CHECK_COUNT = 60;
+
+    private static final long CHECK_INTERVAL_S = 2;
+    /** A node that applies at most this many entries between two checks is idle. */
+    private static final long MAX_IDLE_ENTRY_COUNT = 10;
+
+    private final LongSupplier usedBytes;
+    private final Runnable fullCollection;
+    private long liveBytes;
+    private long lastAppliedOffset;
+    private int busyCheckCount;
+
+    HeapTrimmer(LongSupplier usedBytes, Runnable fullCollection) {
+        this.usedBytes = usedBytes;
+        this.fullCollection = fullCollection;
+        liveBytes = usedBytes.getAsLong();
+    }
+
+    /** {@code appliedOffset} is called on {@code eventLoop}. */
+    static void scheduleChecks(EventLoop eventLoop, LongSupplier appliedOffset) {
+        Runtime runtime = Runtime.getRuntime();
+        HeapTrimmer trimmer = new HeapTrimmer(() -> runtime.totalMemory() - runtime.freeMemory(), System::gc);
+        eventLoop.scheduleWithFixedDelay(
+                () -> trimmer.checkHeap(appliedOffset.getAsLong()),
+                CHECK_INTERVAL_S,
+                CHECK_INTERVAL_S,
+                TimeUnit.SECONDS);
+    }
+
+    void checkHeap(long appliedOffset) {
+        boolean idle = appliedOffset - lastAppliedOffset <= MAX_IDLE_ENTRY_COUNT;
+        lastAppliedOffset = appliedOffset;
+        busyCheckCount = idle ? 0 : Math.min(busyCheckCount + 1, MAX_BUSY_CHECK_COUNT);
+        long currentBytes = usedBytes.getAsLong();
+        liveBytes = Math.min(liveBytes, currentBytes);
+        // A collection costs in proportion to liveBytes, so a large live heap is collected less often.
+        if (currentBytes - liveBytes > Math.max(liveBytes, MAX_GARBAGE_BYTES)
+                && (idle || busyCheckCount == MAX_BUSY_CHECK_COUNT)) {
+            busyCheckCount = 0;
+            fullCollection.run();
+            liveBytes = usedBytes.getAsLong();
+        }
+    }
+}
