@@ -82,7 +82,7 @@ public record ReplicaOptions(
                 readInteger(properties, "followerApplyIntervalMs", 300),
                 readInteger(properties, "progressWriteIntervalMs", 500),
                 readInteger(properties, "checkpointIntervalBytes", 32 << 20),
-                readInteger(properties, "checkpointIntervalEntries", 50_000),
+                readInteger(properties, "checkpointIntervalEntries", 8_000),
                 readInteger(properties, "transferChunkBytes", 512 << 10));
     }
 
