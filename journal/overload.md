@@ -1,0 +1,28 @@
+# Overload: retransmission, shedding and the deadline
+
+## Problem
+
+The first version repeated every unanswered signal after 300 ms, had each holder inquire every 400 ms, and shed requests only above
+512 undecided ones per origin. On a quarter of the federation (8 cores), at 4,000 setups/s, goodput fell from 1,500/s to 1,128/s and
+59% of the requests were refused. Once latency passed 300 ms every signal was sent several times, and 35 origins together admitted far
+more than could finish within 4 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A small fixed limit per origin | Not built. It sheds a race of 400 requests, a schedule, and the backlog of any failover, none of which is an overload. |
+| Shed when the *mean* latency is high | Not built. One unreachable destination, or signal loss, raises the mean while the broker is idle. |
+| **Use the *minimum* latency of the last 250 to 500 ms** | Only a standing queue slows every request. It sets the retransmission interval and the shedding. |
+
+With it, the same machines at 6,000 setups/s refused nothing in three runs, and answered the excess with 429. Goodput was 1,363 to
+2,554/s, depending on the host. They still held one to six elections; replication-cost.md deals with those.
+
+A cold full federation on a half-occupied machine still refused 8% with `timeout`: what the origins take in the first second, before any
+answer shows the queue, was more than four seconds of work. Such a refusal throws away work that is nearly done and is final for its
+ID. So the deadline grows to 12 s while a queue stands. A request that has met an unreachable domain keeps the 4 s.
+
+## A wrong step
+
+Raising the interval of the periodic check from 50 to 100 ms, to save wake-ups, made some calls end after 6,069 ms. The simulation
+requires 6 s and failed on 65 seeds. The last timeout was shortened by 100 ms.
