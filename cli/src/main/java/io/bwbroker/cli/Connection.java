@@ -13,13 +13,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,7 +34,7 @@ public final class Connection {
     @Option(
             names = "--customer",
             paramLabel = "ID",
-            description = "The customer to act as. Default: the only one in cluster.json.")
+            description = "The customer to act as. Default: the first one in cluster.json.")
     private @Nullable String customer;
 
     @Option(
@@ -64,9 +64,9 @@ public final class Connection {
         return manifest;
     }
 
-    /** Returns the customers that have a token in any domain. */
-    public SortedSet<String> listCustomers() {
-        SortedSet<String> customers = new TreeSet<>();
+    /** Returns the customers that have a token in any domain, in the order of the file. */
+    public SequencedSet<String> listCustomers() {
+        SequencedSet<String> customers = new LinkedHashSet<>();
         getManifest()
                 .domains()
                 .forEach(domain -> customers.addAll(getCustomerTokens(domain).keySet()));
@@ -74,14 +74,19 @@ public final class Connection {
     }
 
     public String getCustomer() {
-        SortedSet<String> customers = listCustomers();
+        SequencedSet<String> customers = listCustomers();
         if (customers.isEmpty()) {
             throw new CommandException(getManifestFile() + " has no customer_tokens");
         }
-        if (customer == null ? customers.size() > 1 : !customers.contains(customer)) {
+        if (customer == null) {
+            customer = customers.getFirst();
+            if (customers.size() > 1) {
+                System.err.println("note: acting as the customer " + customer + "; --customer selects another");
+            }
+        } else if (!customers.contains(customer)) {
             throw new CommandException("--customer must be one of: " + String.join(", ", customers));
         }
-        return customer == null ? customers.first() : customer;
+        return customer;
     }
 
     /** Opens a client for every domain in which the customer has a token. */
