@@ -1,0 +1,255 @@
+"""Checks a record against the five promises. Each check yields one message per violation."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate
+
+from acceptance.record import Call, Record
+from acceptance.times import parse_time
+from acceptance.topology import Json, list_links
+
+HOLD_RELEASE_LIMIT_S = 10
+FINAL_FIELDS = "outcome source destination mbps start end path hops total_micros refusal".split()
+
+
+def compute_peak_mbps(loads: Iterable[Json], start: str = "", end: str = "~") -> int:
+    """Returns the peak of `loads` within [start, end). Times in UTC sort as text."""
+    changes: list[tuple[str, int]] = []
+    for load in loads:
+        if load["start"] < end and load["end"] > start:
+            changes += [(max(load["start"], start), load["mbps"]), (load["end"], -load["mbps"])]
+    return max(accumulate(change for _, change in sorted(changes)), default=0)
+
+
+def group_by_link(loads: Iterable[Json]) -> dict[str, list[Json]]:
+    """`loads` are holds, allocations or reservation documents."""
+    groups = defaultdict(list)
+    for load in loads:
+        for link_id in load["links"] if "links" in load else list_links(load):
+            groups[link_id].append(load)
+    return groups
+
+
+def list_by_outcome(record: Record, outcome: str) -> list[Json]:
+    return [reservation for reservation in record.reservations.values() if reservation["outcome"] == outcome]
+
+
+def get_outcome(call: Call) -> str | None:
+    return call.response.get("outcome") if call.response else None
+
+
+def find_first_times(calls: Iterable[Call], get_time: Callable[[Call], float]) -> dict[str, float]:
+    """Returns the earliest time for each reservation ID, with infinity as the default."""
+    times: dict[str, float] = defaultdict(lambda: math.inf)
+    for call in calls:
+        times[call.reservation_id] = min(times[call.reservation_id], get_time(call))
+    return times
+
+
+def find_answer_times(record: Record, field: str, *values: str) -> dict[str, float]:
+    calls = (call for call in record.calls if call.response and call.response.get(field) in values)
+    return find_first_times(calls, lambda call: call.received_s)
+
+
+def find_send_times(record: Record, method: str) -> dict[str, float]:
+    return find_first_times((call for call in record.calls if call.method == method), lambda call: call.sent_s)
+
+
+def extract_final_fields(document: Json) -> Json:
+    return {name: document.get(name) for name in FINAL_FIELDS}
+
+
+def check_capacity(record: Record) -> Iterator[str]:
+    """Promise 1, from the clients' confirmations, from the sampled listings and from the reported peaks."""
+    capacities = record.topology.capacities
+    confirmed_s = find_answer_times(record, "outcome", "confirmed")
+    delete_sent_s = find_send_times(record, "DELETE")
+    for link_id, reservations in group_by_link(list_by_outcome(record, "confirmed")).items():
+        for reservation in reservations:
+            instant_s = confirmed_s[reservation["reservation_id"]]
+            concurrent = (
+                other
+                for other in reservations
+                if confirmed_s[other["reservation_id"]] <= instant_s < delete_sent_s[other["reservation_id"]]
+            )
+            peak_mbps = compute_peak_mbps(concurrent, reservation["start"], reservation["end"])
+            if peak_mbps > capacities[link_id]:
+                yield f"link={link_id} has confirmed peak_mbps={peak_mbps} with {reservation['reservation_id']}"
+    for sample in record.samples:
+        # An allocation in both listings existed when the holds were listed.
+        later_ids = {allocation["reservation_id"] for allocation in sample.allocations_after}
+        allocations = [line for line in sample.allocations_before if line["reservation_id"] in later_ids]
+        for link_id, loads in group_by_link(allocations + sample.holds).items():
+            if (peak_mbps := compute_peak_mbps(loads)) > capacities[link_id]:
+                yield f"link={link_id} has allocations and holds with peak_mbps={peak_mbps}"
+        for link in sample.links:
+            if not 0 <= link["peak_committed_mbps"] <= link["peak_total_mbps"] <= capacities[link["id"]]:
+                yield f"the reported peaks are out of range: {link}"
+
+
+def check_refusals(record: Record) -> Iterator[str]:
+    """A `capacity` refusal needs confirmed reservations that leave no room, and a refusal's hops need decisions."""
+    put_sent_s = find_send_times(record, "PUT")
+    refused_s = find_answer_times(record, "outcome", "refused")
+    released_s = find_answer_times(record, "state", "released")
+    reservations_by_link = group_by_link(list_by_outcome(record, "confirmed"))
+    decisions = collect_decisions(record)
+    for reservation in list_by_outcome(record, "refused"):
+        reservation_id, refusal = reservation["reservation_id"], reservation["refusal"]
+        for hop in reservation["hops"]:
+            if (hop["domain"], reservation_id, hop["decision"]) not in decisions or "charge_micros" in hop:
+                yield f"the refused {reservation_id} has hop={hop} with a charge or without a listed decision"
+        if refusal["reason"] == "capacity":
+            possibly_concurrent = (
+                other
+                for other in reservations_by_link[refusal["link"]]
+                if put_sent_s[other["reservation_id"]] <= refused_s[reservation_id]
+                and released_s[other["reservation_id"]] >= put_sent_s[reservation_id]
+            )
+            peak_mbps = compute_peak_mbps(possibly_concurrent, reservation["start"], reservation["end"])
+            if peak_mbps + reservation["mbps"] <= record.topology.capacities[refusal["link"]]:
+                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had peak_mbps={peak_mbps}"
+
+
+def collect_decisions(record: Record) -> set[tuple[str, str, str]]:
+    return {
+        (domain_id, line["reservation_id"], line["decision"])
+        for domain_id, listings in record.listings.items()
+        for line in listings["decisions"]
+    }
+
+
+def check_durability(record: Record) -> Iterator[str]:
+    """Promise 2: a confirmation is visible in every domain from the moment of its 201, and is never lost."""
+    confirmations = {call.reservation_id: call.response for call in record.calls if get_outcome(call) == "confirmed"}
+    confirmed_s = find_answer_times(record, "outcome", "confirmed")
+    for reservation_id in confirmations.keys() - record.reservations.keys():
+        yield f"the origin has lost the confirmed {reservation_id}"
+    decisions = collect_decisions(record)
+    for domain_id, listings in record.listings.items():
+        reservations = {
+            reservation["reservation_id"]: reservation
+            for reservation in list_by_outcome(record, "confirmed")
+            if domain_id in (record.topology.resolve_domains(reservation) or [])
+        }
+        charged_s: dict[str, float] = {}
+        last_sample_s = -math.inf
+        for sample in (sample for sample in record.samples if sample.domain_id == domain_id):
+            charged_s |= {charge["reservation_id"]: last_sample_s for charge in sample.new_charges}
+            last_sample_s = sample.sent_s
+        allocations = {line["reservation_id"]: line for line in listings["allocations"]}
+        for reservation_id, reservation in reservations.items():
+            # charged_s is the start of the last sample that did not list the charge.
+            if charged_s.get(reservation_id, last_sample_s) > confirmed_s[reservation_id]:
+                yield f"domain={domain_id} listed no charge for {reservation_id} after its confirmation"
+            if (domain_id, reservation_id, "admit") not in decisions:
+                yield f"domain={domain_id} has no admit decision for {reservation_id}"
+            if reservation["state"] != "released" and parse_time(reservation["end"]) > record.listing_epoch_s:
+                allocation = allocations.get(reservation_id)
+                own_links = sorted(
+                    link for link in list_links(reservation) if record.topology.owners[link] == domain_id
+                )
+                if (
+                    not allocation
+                    or sorted(allocation["links"]) != own_links
+                    or any(allocation[name] != reservation[name] for name in ("mbps", "start", "end"))
+                ):
+                    yield f"domain={domain_id} has allocation={allocation} for {reservation_id} with links={own_links}"
+
+
+def check_holds(record: Record) -> Iterator[str]:
+    """Promise 3: no hold outlives the limit, and no capacity stays in use without a confirmed reservation."""
+    for sample in record.samples:
+        if sample.holds and sample.sent_s > record.reachable_since_s + HOLD_RELEASE_LIMIT_S:
+            yield f"domain={sample.domain_id} kept holds={sample.holds} for more than {HOLD_RELEASE_LIMIT_S} s"
+    for domain_id, listings in record.listings.items():
+        if listings["holds"]:
+            yield f"domain={domain_id} has holds={listings['holds']} although no request is pending"
+        for reservation_id, count in Counter(line["reservation_id"] for line in listings["allocations"]).items():
+            reservation = record.reservations.get(reservation_id, {})
+            is_on_path = any(hop["domain"] == domain_id for hop in reservation.get("hops", []))
+            if count > 1 or not is_on_path or reservation.get("state") not in ("scheduled", "active"):
+                yield f"domain={domain_id} has a leaked allocation for {reservation_id}"
+        loads = group_by_link(listings["allocations"])
+        for link in listings["links"]:
+            if not link["peak_total_mbps"] == link["peak_committed_mbps"] == compute_peak_mbps(loads[link["id"]]):
+                yield f"the peaks of link={link} differ from its allocations"
+
+
+def check_charges(record: Record) -> Iterator[str]:
+    """Promise 4: the ledgers equal those that follow from the tariffs and the confirmed reservations."""
+    topology = record.topology
+    expected: dict[str, Counter[tuple[object, ...]]] = {"charges": Counter(), "credits": Counter()}
+    for reservation in list_by_outcome(record, "confirmed"):
+        reservation_id, mbps = reservation["reservation_id"], reservation["mbps"]
+        domain_ids = topology.resolve_domains(reservation) or []
+        end_s = parse_time(reservation["end"])
+        duration_s = end_s - parse_time(reservation["start"])
+        prices = [topology.compute_price_micros(domain_id, mbps, duration_s) for domain_id in domain_ids]
+        hops = [(hop["domain"], hop["decision"], hop["charge_micros"]) for hop in reservation["hops"]]
+        if hops != [(domain_id, "admit", price) for domain_id, price in zip(domain_ids, prices)] or not hops:
+            yield f"{reservation_id} has hops={hops}, expected domains={domain_ids} with prices={prices}"
+        if reservation["total_micros"] != sum(prices):
+            yield f"{reservation_id} has total_micros={reservation['total_micros']}, expected {sum(prices)}"
+        payers = [reservation_id.split("/")[1], *domain_ids]
+        for index, domain_id in enumerate(domain_ids):
+            expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
+            if reservation["state"] == "released":
+                unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
+                refund_micros = topology.compute_usage_micros(domain_id, mbps, duration_s) * unused_s // duration_s
+                expected["credits"][domain_id, reservation_id, refund_micros] += 1
+    for name, fields in (("charges", ("payer", "downstream_micros")), ("credits", ())):
+        actual = Counter(
+            (domain_id, *(line[field] for field in ("reservation_id", "amount_micros", *fields)))
+            for domain_id, listings in record.listings.items()
+            for line in listings[name]
+        )
+        yield from (f"missing from the {name}: {entry}" for entry in expected[name] - actual)
+        yield from (f"unexpected among the {name}: {entry}" for entry in actual - expected[name])
+    for domain_id, listings in record.listings.items():
+        sampled = [line for sample in record.samples if sample.domain_id == domain_id for line in sample.new_charges]
+        if sampled != listings["charges"][: len(sampled)]:
+            yield f"domain={domain_id} has changed or removed a charge that it had listed"
+        for name in ("decisions", "charges", "credits"):
+            sequence_numbers = [line["seq"] for line in listings[name]]
+            if sequence_numbers != sorted(set(sequence_numbers)):
+                yield f"seq does not increase in the {name} of domain={domain_id}"
+
+
+def check_idempotence(record: Record) -> Iterator[str]:
+    """Promise 5: every final answer equals the origin's document, and no call sees an earlier state than one before."""
+    known_s = find_answer_times(record, "outcome", "pending", "confirmed", "refused")
+    final_s = find_answer_times(record, "outcome", "confirmed", "refused")
+    released_s = find_answer_times(record, "state", "released")
+    delete_sent_s = find_send_times(record, "DELETE")
+    put_statuses = {"confirmed": 201, "refused": 409, "pending": 202}
+    for call in record.calls:
+        reservation_id, outcome = call.reservation_id, get_outcome(call)
+        if call.sent_s > known_s[reservation_id] and call.status == 404:
+            yield f"{reservation_id} became unknown: {call}"
+        if not outcome or not call.response:
+            continue
+        reservation = record.reservations.get(reservation_id)
+        if not reservation or call.response["reservation_id"] != reservation_id:
+            yield f"the origin does not list the answered {reservation_id}"
+        elif outcome != "pending" and extract_final_fields(call.response) != extract_final_fields(reservation):
+            yield f"the outcome of {reservation_id} changed from {call.response} to {reservation}"
+        if outcome == "pending" and call.sent_s > final_s[reservation_id]:
+            yield f"{reservation_id} was pending after a final answer: {call}"
+        if call.sent_s > released_s[reservation_id] and call.response.get("state") != "released":
+            yield f"{reservation_id} was not released after its release: {call}"
+        if call.response.get("state") in ("releasing", "released") and call.received_s < delete_sent_s[reservation_id]:
+            yield f"{reservation_id} was released without a DELETE: {call}"
+        if call.method == "PUT":
+            request = call.request if isinstance(call.request, dict) else {}
+            names = request.keys() & {"source", "destination", "mbps"}
+            if call.status != put_statuses[outcome] or any(call.response[name] != request[name] for name in names):
+                yield f"the status or the document does not match the request: {call}"
+
+
+CHECKS = (check_capacity, check_durability, check_holds, check_charges, check_idempotence, check_refusals)
+
+
+def find_violations(record: Record) -> list[str]:
+    return [f"{check.__name__}: {message}" for check in CHECKS for message in check(record)]

@@ -1,0 +1,46 @@
+"""What was observed in one cluster. Fields that end in `_s` come from time.monotonic() unless stated otherwise."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from acceptance.topology import Json, Topology
+
+
+@dataclass
+class Call:
+    reservation_id: str
+    method: str
+    request: Any
+    sent_s: float
+    received_s: float
+    status: int
+    response: Json | None
+
+
+@dataclass
+class Sample:
+    """One domain's listings, read in the order of the fields, starting at `sent_s`."""
+
+    domain_id: str
+    sent_s: float
+    new_charges: list[Json]
+    """The charges after those of the domain's previous sample."""
+    allocations_before: list[Json]
+    holds: list[Json]
+    allocations_after: list[Json]
+    links: list[Json]
+
+
+@dataclass
+class Record:
+    topology: Topology
+    calls: list[Call] = field(default_factory=list)
+    samples: list[Sample] = field(default_factory=list)
+    reachable_since_s: float = 0
+    """When every domain had answered again after the last fault."""
+    reservations: dict[str, Json] = field(default_factory=dict)
+    """The origins' final documents, by reservation ID."""
+    listings: dict[str, dict[str, list[Json]]] = field(default_factory=dict)
+    """The final operator listings, by domain ID and listing name."""
+    listing_epoch_s: float = 0
+    """The wall clock after the final listings were read."""

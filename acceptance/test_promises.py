@@ -1,0 +1,119 @@
+"""Shows that each check of promises.py can fail, by falsifying the record of a real cluster."""
+
+import copy
+import unittest
+from contextlib import closing
+
+from acceptance import promises
+from acceptance.case import assert_promises
+from acceptance.cluster import Cluster
+from acceptance.observer import wait_until_reachable
+from acceptance.topologies import PAIR
+
+CONFIRMED_ID = "a/jelvane/confirmed"
+REFUSED_ID = "a/jelvane/refused"
+
+
+class FalsifiedRecordTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        with closing(Cluster(PAIR)) as cluster:
+            cluster.start_nodes()
+            body = {"source": "site-a", "destination": "site-b", "mbps": 6000, "duration_s": 3600}
+            for method, request_id, expected_status in (
+                ("PUT", "released", 201),
+                ("DELETE", "released", 200),
+                ("PUT", "confirmed", 201),
+                ("PUT", "refused", 409),
+                ("PUT", "confirmed", 201),
+            ):
+                response = cluster.domains["a"].call_until_final(method, request_id, body if method == "PUT" else None)
+                assert response.status == expected_status, response
+            wait_until_reachable(cluster)
+            assert_promises(cluster)
+        cls.original_record = cluster.record
+
+    def setUp(self):
+        self.record = copy.deepcopy(self.original_record)
+        self.listings = self.record.listings["b"]
+        self.sample = self.record.samples[-1]
+        self.retry = self.record.calls[-1]
+
+    def assert_violation(self, check, expected_text):
+        self.assertIn(expected_text, "\n".join(check(self.record)))
+
+    def test_overbooking_seen_by_clients(self):
+        self.record.calls = [call for call in self.record.calls if call.method != "DELETE"]
+        self.assert_violation(promises.check_capacity, "link=ab has confirmed peak_mbps=12000")
+
+    def test_overbooking_by_a_hold(self):
+        self.sample.holds.append(self.sample.allocations_before[0] | {"reservation_id": REFUSED_ID, "mbps": 4001})
+        self.assert_violation(promises.check_capacity, "peak_mbps=10001")
+
+    def test_reported_peak_above_capacity(self):
+        self.sample.links[0]["peak_total_mbps"] = 10**9
+        self.assert_violation(promises.check_capacity, "out of range")
+
+    def test_lost_confirmation(self):
+        del self.record.reservations[CONFIRMED_ID]
+        self.assert_violation(promises.check_durability, "has lost")
+
+    def test_confirmation_before_the_last_domain_committed(self):
+        later_sample = copy.deepcopy(self.sample)
+        later_sample.sent_s += 1
+        self.sample.new_charges.clear()
+        self.record.samples.append(later_sample)
+        self.assert_violation(promises.check_durability, "listed no charge")
+
+    def test_allocation_on_too_few_links(self):
+        self.listings["allocations"][0]["links"].pop()
+        self.assert_violation(promises.check_durability, "has allocation=")
+
+    def test_missing_decisions(self):
+        self.listings["decisions"].clear()
+        self.assert_violation(promises.check_durability, "no admit decision")
+        self.assert_violation(promises.check_refusals, "without a listed decision")
+
+    def test_late_hold(self):
+        self.sample.holds.append(self.sample.allocations_before[0])
+        self.sample.sent_s = self.record.reachable_since_s + 10.1
+        self.assert_violation(promises.check_holds, "kept holds")
+
+    def test_leaked_allocation(self):
+        self.listings["allocations"].append(self.listings["allocations"][0] | {"reservation_id": REFUSED_ID})
+        self.assert_violation(promises.check_holds, "leaked allocation")
+        self.assert_violation(promises.check_holds, "differ from its allocations")
+
+    def test_double_charge(self):
+        self.listings["charges"].append(self.listings["charges"][-1])
+        self.assert_violation(promises.check_charges, "unexpected among the charges")
+        self.assert_violation(promises.check_charges, "seq does not increase")
+
+    def test_charge_for_a_refusal(self):
+        self.listings["charges"].append(self.listings["charges"][-1] | {"reservation_id": REFUSED_ID, "seq": 9})
+        self.assert_violation(promises.check_charges, f"unexpected among the charges: ('b', '{REFUSED_ID}'")
+
+    def test_charge_off_by_one_micro(self):
+        self.listings["charges"][0]["amount_micros"] -= 1
+        self.assert_violation(promises.check_charges, "missing from the charges")
+        self.assert_violation(promises.check_charges, "changed or removed a charge")
+
+    def test_missing_credit(self):
+        self.listings["credits"].clear()
+        self.assert_violation(promises.check_charges, "missing from the credits")
+
+    def test_changed_outcome(self):
+        self.retry.response["total_micros"] += 1
+        self.assert_violation(promises.check_idempotence, "changed from")
+
+    def test_pending_after_confirmation(self):
+        self.retry.status, self.retry.response["outcome"] = 202, "pending"
+        self.assert_violation(promises.check_idempotence, "pending after a final answer")
+
+    def test_unknown_after_confirmation(self):
+        self.retry.method, self.retry.status, self.retry.response = "GET", 404, {}
+        self.assert_violation(promises.check_idempotence, "became unknown")
+
+    def test_refusal_that_would_have_fitted(self):
+        self.record.reservations[REFUSED_ID]["mbps"] = 4000
+        self.assert_violation(promises.check_refusals, "was refused for capacity")
