@@ -20,7 +20,7 @@ These figures are from **earlier prototypes**, one run each: 60 groups, 27,000 c
 | etcd 3.4.16 | none | 61 / 124 | 22 | 44 |
 
 MicroRaft was cheaper, but commits on two of four nodes. kafka-raft needs no thread and accepts an injected clock, log
-and network. The price is an internal API, pinned to 4.4.0, and two reflective calls in `RaftClientFactory`. In every
+and network. The price is an internal API, pinned to 4.4.0, and a few reflective calls in `RaftClientFactory`. In every
 prototype CPU followed entries, messages and wake-ups, not commands, so those are what the wrapper reduces.
 
 ## What the wrapper does instead of the library

@@ -76,7 +76,7 @@ public record ReplicaOptions(
                 readInteger(properties, "deferredEntryDelayMs", 50),
                 readInteger(properties, "lazyReplicationIntervalMs", heartbeatIntervalMs),
                 readInteger(properties, "promotionDelayMs", 25),
-                // Lets followers apply an entry up to one heartbeat earlier. Off because no client reads a follower and
+                // Tells followers of a commit up to one heartbeat earlier. Off because no client reads a follower and
                 // it adds a round trip per entry; turn it on if one does. See journal/replication-engine.md.
                 readBoolean(properties, "reportHighWatermarkEagerly", false),
                 readInteger(properties, "followerApplyIntervalMs", 300),
