@@ -17,6 +17,8 @@ final class LoadShedder {
     static final long STANDING_QUEUE_MS = 200;
     /** Longer than a failover. */
     private static final long MAX_SILENCE_MS = 1000;
+    /** Fewer unanswered requests are more likely to wait for a silent neighbour than for a processor. */
+    private static final int MIN_SILENT_NEGOTIATIONS = 128;
 
     private final int shedThreshold;
     private final RecentLatency latency;
@@ -56,7 +58,8 @@ final class LoadShedder {
         boolean standingQueue = oldestAgeMs >= MAX_QUEUE_DELAY_MS
                 && latency.getMinimumMs(nowMs) >= STANDING_QUEUE_MS
                 && count >= latency.getRecentCount();
-        boolean silent = Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS;
+        boolean silent = count >= MIN_SILENT_NEGOTIATIONS
+                && Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS;
         return standingQueue
                 || silent
                 || (count >= shedThreshold && oldestAgeMs >= SLOW_NEGOTIATION_MS && count >= latency.getRecentCount());

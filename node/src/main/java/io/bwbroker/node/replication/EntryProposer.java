@@ -9,8 +9,7 @@ final class EntryProposer {
     /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
     private static final long TRANSFER_TIMEOUT_MS = 200;
 
-    /** Keeps one stall from slowing the entries after it. */
-    private static final long MAX_ROUND_SAMPLE_MS = 50;
+    private static final double UNCONTENDED_ROUND_MS = 1;
 
     private final ReplicaOptions options;
     private final ReplicaClock clock;
@@ -23,6 +22,8 @@ final class EntryProposer {
     private boolean roundInProgress;
     /** The time from a proposal to its commit. */
     private double smoothedRoundMs;
+
+    private long pauseEndMs;
 
     /** Since when the state machine has had unproposed records, or 0. */
     private long deferredSinceMs;
@@ -89,7 +90,10 @@ final class EntryProposer {
         long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
         if (roundInProgress && inFlightCount == 0) {
             roundInProgress = false;
-            smoothedRoundMs += (Math.min(nowMs - lastProposalMs, MAX_ROUND_SAMPLE_MS) - smoothedRoundMs) / 4;
+            // The limit keeps one stall from slowing the entries after it.
+            smoothedRoundMs +=
+                    (Math.min((double) (nowMs - lastProposalMs), 1.5 * smoothedRoundMs + 1) - smoothedRoundMs) / 8;
+            pauseEndMs = nowMs + computePauseMs();
         }
         if (isTransferring()) {
             if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
@@ -109,7 +113,7 @@ final class EntryProposer {
         if (inFlightCount >= options.maxInFlightEntries()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        long proposalTimeMs = lastProposalMs + Math.max(options.minEntryIntervalMs(), getPacedIntervalMs());
+        long proposalTimeMs = Math.max(lastProposalMs + options.minEntryIntervalMs(), pauseEndMs);
         if (urgency == StateMachine.Urgency.DEFERRED) {
             proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
         }
@@ -130,10 +134,8 @@ final class EntryProposer {
      * A slow round means that the disk or the processors are contended. A pause in proportion to it makes entries fewer
      * and larger then, and costs an uncontended group next to nothing. See journal/pacing.md.
      */
-    private long getPacedIntervalMs() {
-        return options.pacingPercent() == 0
-                ? 0
-                : (long) (smoothedRoundMs
-                        + Math.min(smoothedRoundMs * options.pacingPercent() / 100, options.maxPacingPauseMs()));
+    private long computePauseMs() {
+        long pauseMs = (long) ((smoothedRoundMs - UNCONTENDED_ROUND_MS) * options.pacingPercent() / 100);
+        return Math.clamp(pauseMs, 0, options.maxPacingPauseMs());
     }
 }

@@ -22,10 +22,11 @@ final class ReplicaClock implements Time {
     /** A poll that is later than this follows a pause. */
     private static final long PAUSE_THRESHOLD_MS = 30;
 
-    /** Each multiple of this lag adds one to the factor on the timeouts. One pause, however long, adds at most this. */
+    /** Each multiple of this lag adds one to the factor on the timeouts. A first pause, however long, adds at most this. */
     private static final int LAG_UNIT_MS = 200;
 
     private static final int MAX_TIMEOUT_FACTOR = 8;
+    private static final int MAX_LAG_MS = 2 * MAX_TIMEOUT_FACTOR * LAG_UNIT_MS;
 
     /** The time constant of the lag's exponential decay. */
     private static final double LAG_DECAY_MS = 3000;
@@ -66,7 +67,9 @@ final class ReplicaClock implements Time {
 
     private void addLag(long stallMs) {
         if (stallMs > PAUSE_THRESHOLD_MS) {
-            localLagMs += Math.min(stallMs, LAG_UNIT_MS);
+            // Long stalls are rare, so they must count for more once the member lags, or the factor would fall between
+            // them.
+            localLagMs = Math.min(localLagMs + Math.min((double) stallMs, LAG_UNIT_MS + localLagMs), MAX_LAG_MS);
         }
     }
 
