@@ -20,7 +20,9 @@ With it, the same machines at 6,000 setups/s refused nothing in three runs, and 
 
 A cold full federation on a half-occupied machine still refused 8% with `timeout`: what the origins take in the first second, before any
 answer shows the queue, was more than four seconds of work. Such a refusal throws away work that is nearly done and is final for its
-ID. So the deadline grows to 12 s while a queue stands. A request that has met an unreachable domain keeps the 4 s.
+ID. So the deadline grows to 12 s while a queue stands. At first a request that had met an unreachable domain kept the 4 s. Killing three busy leaders of a cold
+federation then refused 38 of 50,540 calls: they had been rerouted and were merely queued, or waited behind one slow domain while the
+origin's other paths were fast. Now any answer that took a second extends the deadline too. With a domain down and no queue, it stays 4 s.
 
 ## A wrong step
 

@@ -18,7 +18,7 @@ final class FederationWarmUp {
     /** Fewer cold nodes do not saturate a machine. */
     static final int MIN_STARTED_NODE_COUNT = 30;
 
-    private static final int ROUND_COUNT = 12;
+    private static final int ROUND_COUNT = 20;
     private static final int QUOTES_PER_SITE_DOMAIN = 2;
     private static final RetryPolicy POLICY = new RetryPolicy(false, false, 100, 2000, 0, 0, 0, 0, 5000);
 
@@ -43,6 +43,9 @@ final class FederationWarmUp {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 List<Call> calls = new ArrayList<>();
                 for (ClusterManifest.Domain domain : manifest.domains()) {
+                    // A quote is replicated only at its origin. The barrier of a read does the same for a transit
+                    // domain.
+                    calls.add(new Call(Call.Kind.GET, domain.id(), "warm-up", ""));
                     for (int i = 0;
                             i < QUOTES_PER_SITE_DOMAIN && !domain.sites().isEmpty();
                             i++) {

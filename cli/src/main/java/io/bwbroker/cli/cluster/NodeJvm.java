@@ -40,6 +40,8 @@ public final class NodeJvm {
             "-XX:Tier3InvocationThreshold=8",
             "-XX:Tier3MinInvocationThreshold=4",
             "-XX:Tier3CompileThreshold=200",
+            // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
+            "-XX:TieredCompileTaskTimeout=600000",
             // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
             "-Dbwbroker.trimHeap=true",
             "-XX:-ShrinkHeapInSteps",

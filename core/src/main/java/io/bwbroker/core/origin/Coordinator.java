@@ -89,11 +89,6 @@ public final class Coordinator implements OriginListener {
         return shedder;
     }
 
-    /** Returns the latency from {@code HOLD} to {@code HELD}. */
-    RecentLatency getHoldLatency() {
-        return holdLatency;
-    }
-
     /** A session delivers every signal, and a new one has them repeated at once, so this timer is the last resort. */
     long getResendIntervalMs(long nowMs) {
         return holdLatency.getRetransmissionIntervalMs(MIN_RESEND_INTERVAL_MS, nowMs);

@@ -14,11 +14,14 @@ final class LoadShedder {
     private static final int MIN_NEGOTIATIONS = 16;
 
     private static final long MAX_QUEUE_DELAY_MS = 500;
-    static final long STANDING_QUEUE_MS = 200;
+    private static final long STANDING_QUEUE_MS = 200;
     /** Longer than a failover. */
     private static final long MAX_SILENCE_MS = 1000;
     /** Fewer unanswered requests are more likely to wait for a silent neighbour than for a processor. */
     private static final int MIN_SILENT_NEGOTIATIONS = 128;
+
+    private static final long SLOW_ANSWER_MS = 1000;
+    private static final long SLOW_ANSWER_MEMORY_MS = 3000;
 
     private final int shedThreshold;
     private final RecentLatency latency;
@@ -26,6 +29,7 @@ final class LoadShedder {
     private final LinkedHashSet<Negotiation> unblockedNegotiations = new LinkedHashSet<>();
 
     private int negotiationCount;
+    private long slowUntilMs;
 
     LoadShedder(int shedThreshold, RecentLatency latency) {
         this.shedThreshold = shedThreshold;
@@ -44,6 +48,19 @@ final class LoadShedder {
     void remove(Negotiation negotiation) {
         negotiationCount--;
         unblockedNegotiations.remove(negotiation);
+    }
+
+    /** Records that the HOLD that was sent at {@code startMs} has been answered with HELD. */
+    void recordAnswer(long startMs, long nowMs) {
+        latency.addSample(startMs, nowMs);
+        if (nowMs - startMs >= SLOW_ANSWER_MS || latency.getMinimumMs(nowMs) >= STANDING_QUEUE_MS) {
+            slowUntilMs = nowMs + SLOW_ANSWER_MEMORY_MS;
+        }
+    }
+
+    /** Returns whether answers arrive, but late on all paths or very late on some. */
+    boolean isAnsweringSlowly(long nowMs) {
+        return nowMs < slowUntilMs;
     }
 
     boolean isOverloaded(long nowMs) {

@@ -77,8 +77,7 @@ abstract class Negotiation extends Operation {
     @Override
     final void checkProgress(long nowMs) {
         // Under overload the answer is on its way, and a refusal would waste the work that is queued for it.
-        long queueDelayMs = unreachable == null ? coordinator.getHoldLatency().getMinimumMs(nowMs) : 0;
-        long extensionMs = queueDelayMs < LoadShedder.STANDING_QUEUE_MS ? 0 : MAX_EXTENSION_MS;
+        long extensionMs = coordinator.getShedder().isAnsweringSlowly(nowMs) ? MAX_EXTENSION_MS : 0;
         if (nowMs - startMs < DEADLINE_MS + extensionMs) {
             resendIfSilent(nowMs);
         } else {

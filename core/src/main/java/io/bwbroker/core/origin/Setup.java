@@ -103,7 +103,7 @@ final class Setup extends Negotiation {
 
     private void onHeld(List<Offer> offers) {
         LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
-        coordinator.getHoldLatency().addSample(holdStartMs, context.getNowMs());
+        coordinator.getShedder().recordAnswer(holdStartMs, context.getNowMs());
         Reservation.Builder accepted = acceptOffers(offers);
         if (accepted != null) {
             cancelTimer();
