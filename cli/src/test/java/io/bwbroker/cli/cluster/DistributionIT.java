@@ -62,7 +62,12 @@ class DistributionIT {
         List<ProcessHandle> nodes = List.of();
         while (demo.isAlive() && nodes.size() < 10) {
             Thread.sleep(20);
-            nodes = demo.children().toList();
+            nodes = ProcessHandle.allProcesses()
+                    .filter(process -> {
+                        String commandLine = process.info().commandLine().orElse("");
+                        return commandLine.contains(NodeJvm.MAIN_CLASS) && commandLine.contains(directory.toString());
+                    })
+                    .toList();
         }
 
         demo.destroy();
