@@ -7,6 +7,7 @@ import io.bwbroker.node.config.NodeConfigFile;
 import io.bwbroker.node.config.ProtoJson;
 import io.bwbroker.node.replication.ReplicaDirectory;
 import io.bwbroker.node.security.CertificateAuthority;
+import io.bwbroker.node.security.TokenGenerator;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
@@ -15,9 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * secret of another domain. Not thread-safe.
  */
 public final class DomainWriter {
-    private static final int TOKEN_BYTES = 24;
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     private final String domainId;
     private final List<NodeConfig.Member> members;
     private final CertificateAuthority authority;
@@ -38,12 +34,6 @@ public final class DomainWriter {
         this.domainId = domainId;
         this.members = List.copyOf(members);
         this.authority = CertificateAuthority.create(domainId);
-    }
-
-    public static String createToken() {
-        byte[] bytes = new byte[TOKEN_BYTES];
-        RANDOM.nextBytes(bytes);
-        return HexFormat.of().formatHex(bytes);
     }
 
     /** Returns the public descriptor, to which the caller adds the domain's links and sites. */
@@ -68,7 +58,7 @@ public final class DomainWriter {
 
     /** Returns a new token, of which {@link #writeFiles} stores only the hash. An empty customer means the operator. */
     public String issueToken(String credentialId, String customer) {
-        String token = createToken();
+        String token = TokenGenerator.generateToken();
         credentials.add(Credential.newBuilder()
                 .setId(credentialId)
                 .setCustomer(customer)

@@ -1,9 +1,8 @@
 package io.bwbroker.cli.console;
 
 import io.bwbroker.core.config.Tokens;
-import java.security.SecureRandom;
+import io.bwbroker.node.security.TokenGenerator;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,9 +11,8 @@ import java.util.Set;
  * history, so it must be worthless once used. Secrets are compared by hash, which leaks nothing through timing.
  */
 final class Sessions {
-    private final SecureRandom random = new SecureRandom();
     private final Set<String> tokenHashes = new HashSet<>();
-    private String signInKey = generateSecret();
+    private String signInKey = TokenGenerator.generateToken();
 
     synchronized String getSignInKey() {
         return signInKey;
@@ -25,19 +23,13 @@ final class Sessions {
         if (!Tokens.hashToken(key).equals(Tokens.hashToken(signInKey))) {
             return Optional.empty();
         }
-        signInKey = generateSecret();
-        String token = generateSecret();
+        signInKey = TokenGenerator.generateToken();
+        String token = TokenGenerator.generateToken();
         tokenHashes.add(Tokens.hashToken(token));
         return Optional.of(token);
     }
 
     synchronized boolean isValidToken(String token) {
         return tokenHashes.contains(Tokens.hashToken(token));
-    }
-
-    private String generateSecret() {
-        byte[] secret = new byte[16];
-        random.nextBytes(secret);
-        return HexFormat.of().formatHex(secret);
     }
 }
