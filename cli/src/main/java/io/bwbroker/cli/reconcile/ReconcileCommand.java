@@ -2,16 +2,15 @@ package io.bwbroker.cli.reconcile;
 
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.Connection;
-import io.bwbroker.cli.text.TimeOptions;
+import io.bwbroker.cli.text.PeriodOptions;
+import io.bwbroker.cli.text.PeriodOptions.Period;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,12 +26,6 @@ public final class ReconcileCommand implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
-    @Option(names = "--from", paramLabel = "TIME", description = "The start of the period, as a time or a date.")
-    private @Nullable String from;
-
-    @Option(names = "--to", paramLabel = "TIME", description = "The end of the period, exclusive.")
-    private @Nullable String to;
-
     @Option(
             names = "--wait",
             paramLabel = "SECONDS",
@@ -43,19 +36,14 @@ public final class ReconcileCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
-    private TimeOptions timeOptions = new TimeOptions();
+    private PeriodOptions periodOptions = new PeriodOptions();
 
     @Spec
     private CommandSpec command = CommandSpec.create();
 
     @Override
     public Integer call() {
-        Instant start = timeOptions.parseTimeOrDate("--from", from);
-        Instant end = timeOptions.parseTimeOrDate("--to", to);
-        if (start != null && end != null && !start.isBefore(end)) {
-            throw new CommandException("--to " + end + " must be after --from " + start);
-        }
-        List<PairResult> results = reconcileAll(start, end);
+        List<PairResult> results = reconcileAll(periodOptions.parsePeriod());
         PrintWriter output = command.commandLine().getOut();
         if (json) {
             output.println(Json.write(Map.of("pairs", results)));
@@ -69,13 +57,14 @@ public final class ReconcileCommand implements Callable<Integer> {
         return results.stream().anyMatch(result -> result.statement() == null) ? CommandException.EXIT_CODE : 0;
     }
 
-    private List<PairResult> reconcileAll(@Nullable Instant start, @Nullable Instant end) {
+    private List<PairResult> reconcileAll(Period period) {
         Map<String, OperatorClient> operators = connection.openOperators();
         if (operators.isEmpty()) {
             throw new CommandException("cluster.json in " + connection.getDirectory() + " has no operator_token");
         }
         try {
-            return new FederationReconciler(start, end, Duration.ofSeconds(waitSeconds)).reconcileAll(operators);
+            return new FederationReconciler(period.start(), period.end(), Duration.ofSeconds(waitSeconds))
+                    .reconcileAll(operators);
         } finally {
             operators.values().forEach(OperatorClient::close);
         }
