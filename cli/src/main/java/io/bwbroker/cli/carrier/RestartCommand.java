@@ -1,6 +1,7 @@
 package io.bwbroker.cli.carrier;
 
 import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.Poller;
 import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
 import io.bwbroker.cli.cluster.LocalCluster;
@@ -94,15 +95,11 @@ final class RestartCommand implements Callable<Integer> {
     }
 
     private void awaitReadyNodes(LocalCluster cluster, List<Node> nodes) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
-        for (List<String> nodeIds = findUnreadyNodeIds(cluster, nodes);
-                !nodeIds.isEmpty();
-                nodeIds = findUnreadyNodeIds(cluster, nodes)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new CommandException("the restart was stopped, because these nodes are not ready after "
-                        + timeoutS + " s: " + nodeIds + "; see their logs");
-            }
-            Thread.sleep(POLL_INTERVAL_MS);
+        List<String> nodeIds = new Poller(Duration.ofSeconds(timeoutS), POLL_INTERVAL_MS)
+                .pollValue(() -> findUnreadyNodeIds(cluster, nodes), List::isEmpty);
+        if (!nodeIds.isEmpty()) {
+            throw new CommandException("the restart was stopped, because these nodes are not ready after " + timeoutS
+                    + " s: " + nodeIds + "; see their logs");
         }
     }
 

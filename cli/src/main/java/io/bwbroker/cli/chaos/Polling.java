@@ -1,5 +1,6 @@
 package io.bwbroker.cli.chaos;
 
+import io.bwbroker.cli.Poller;
 import java.time.Duration;
 
 /** Waits for conditions of the cluster. */
@@ -9,28 +10,18 @@ final class Polling {
 
     private static final int PERIOD_MS = 25;
 
-    interface Condition {
-        boolean isMet() throws InterruptedException;
-    }
-
     private Polling() {}
 
     /** Fails the scenario if {@code condition} is not met within {@link #TIMEOUT}. */
-    static void waitUntil(String description, Condition condition) throws InterruptedException {
+    static void waitUntil(String description, Poller.Source<Boolean> condition) throws InterruptedException {
         if (!tryWaitUntil(TIMEOUT, condition)) {
-            throw ScenarioException.createFailure("waited " + TIMEOUT.toSeconds() + " s in vain until " + description);
+            throw ScenarioException.createFailure(
+                    "timed out after " + TIMEOUT.toSeconds() + " s waiting until " + description);
         }
     }
 
-    static boolean tryWaitUntil(Duration timeout, Condition condition) throws InterruptedException {
-        long startNanos = System.nanoTime();
-        while (!condition.isMet()) {
-            if (measureElapsedMs(startNanos) > timeout.toMillis()) {
-                return false;
-            }
-            Thread.sleep(PERIOD_MS);
-        }
-        return true;
+    static boolean tryWaitUntil(Duration timeout, Poller.Source<Boolean> condition) throws InterruptedException {
+        return new Poller(timeout, PERIOD_MS).waitUntil(condition);
     }
 
     static long measureElapsedMs(long startNanos) {

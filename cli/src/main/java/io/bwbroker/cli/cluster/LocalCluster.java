@@ -1,6 +1,7 @@
 package io.bwbroker.cli.cluster;
 
 import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.Poller;
 import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
 import io.bwbroker.cli.topology.Federation;
@@ -195,15 +196,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the node that reports itself as the ready leader of the domain. */
     public Node awaitLeader(String domainId, Duration timeout) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        do {
-            Optional<Node> leader = getProbe(domainId).findLeader();
-            if (leader.isPresent()) {
-                return leader.get();
-            }
-            Thread.sleep(LEADER_POLL_INTERVAL_MS);
-        } while (System.nanoTime() - deadlineNanos < 0);
-        throw new CommandException("domain " + domainId + " has no ready leader after " + timeout.toSeconds() + " s");
+        return new Poller(timeout, LEADER_POLL_INTERVAL_MS)
+                .pollValue(() -> getProbe(domainId).findLeader(), Optional::isPresent)
+                .orElseThrow(() -> new CommandException(
+                        "domain " + domainId + " has no ready leader after " + timeout.toSeconds() + " s"));
     }
 
     /** Once this returns, no concurrent call starts another node. */

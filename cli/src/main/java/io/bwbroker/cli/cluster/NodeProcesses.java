@@ -2,6 +2,7 @@ package io.bwbroker.cli.cluster;
 
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.Main;
+import io.bwbroker.cli.Poller;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -151,14 +152,8 @@ final class NodeProcesses {
     }
 
     static boolean awaitExit(Collection<ProcessHandle> processes, Duration timeout) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (processes.stream().anyMatch(NodeProcesses::isRunning)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                return false;
-            }
-            Thread.sleep(POLL_INTERVAL_MS);
-        }
-        return true;
+        return new Poller(timeout, POLL_INTERVAL_MS)
+                .waitUntil(() -> processes.stream().noneMatch(NodeProcesses::isRunning));
     }
 
     private static Path getProcFile(ProcessHandle process, String name) {
