@@ -1,9 +1,10 @@
 package io.bwbroker.cli.cluster;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.bwbroker.cli.cluster.ClusterManifest.Domain;
 import io.bwbroker.cli.cluster.ClusterManifest.Node;
 import io.bwbroker.cli.text.TextTable;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,6 +21,7 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
     private boolean printsJson;
 
     /** A node that does not answer has the role {@code unresponsive} if its process runs here, or else {@code down}. */
+    @JsonInclude(JsonInclude.Include.ALWAYS)
     record Row(
             String domain,
             String node,
@@ -49,7 +51,7 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
                     .count();
             if (printsJson) {
                 System.out.println(
-                        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", rows)));
+                        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", rows)));
             } else {
                 printTable(rows);
                 System.out.printf(

@@ -1,9 +1,9 @@
 package io.bwbroker.cli.topology;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bwbroker.client.Json;
 import io.bwbroker.node.config.ProtoJson;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,9 +30,8 @@ public final class TopologyFile {
         ArrayNode customers = root.putArray("customers");
         federation.customers().forEach(id -> customers.addObject().put("id", id));
         ArrayNode domains = root.putArray("domains");
-        ObjectMapper mapper = new ObjectMapper();
         for (Federation.Domain domain : federation.domains()) {
-            ObjectNode terms = (ObjectNode) mapper.readTree(ProtoJson.print(domain.terms()));
+            ObjectNode terms = (ObjectNode) Json.MAPPER.readTree(ProtoJson.print(domain.terms()));
             domains.addObject()
                     .put("id", domain.id())
                     .put("nodes", domain.nodeCount())
