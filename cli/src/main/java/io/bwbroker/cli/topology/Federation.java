@@ -26,9 +26,4 @@ public record Federation(
     public List<Site> getSites(String domainId) {
         return sites.stream().filter(site -> site.domain().equals(domainId)).toList();
     }
-
-    /** Returns the IDs of the sites that start with {@code prefix}, such as {@code stadium-}. */
-    public List<String> findSiteIds(String prefix) {
-        return sites.stream().map(Site::id).filter(id -> id.startsWith(prefix)).toList();
-    }
 }

@@ -30,8 +30,8 @@ class TopologyGeneratorTest {
                 .containsOnly(3, 4, 5);
         assertThat(federation.getNodeCount()).isEqualTo(240);
         assertThat(federation.links()).hasSize(400);
-        assertThat(federation.findSiteIds(STADIUM_PREFIX)).hasSize(300).startsWith("stadium-001");
-        assertThat(federation.findSiteIds(STUDIO_PREFIX)).hasSize(40).startsWith("studio-01");
+        assertThat(findSiteIds(federation, STADIUM_PREFIX)).hasSize(300).startsWith("stadium-001");
+        assertThat(findSiteIds(federation, STUDIO_PREFIX)).hasSize(40).startsWith("studio-01");
         assertThat(federation.customers()).containsExactly("jelvane");
         assertThat(federation.domains().stream()
                         .map(domain -> domain.terms().getPricing())
@@ -100,8 +100,8 @@ class TopologyGeneratorTest {
     }
 
     private static Supplier<Workload.Feed> createFeeds(Federation federation, boolean isSkewed) {
-        List<String> stadiums = federation.findSiteIds(STADIUM_PREFIX);
-        List<String> studios = federation.findSiteIds(STUDIO_PREFIX);
+        List<String> stadiums = findSiteIds(federation, STADIUM_PREFIX);
+        List<String> studios = findSiteIds(federation, STUDIO_PREFIX);
         Workload workload = new Workload(stadiums, studios, 42);
         Random random = new Random(42);
         return () -> {
@@ -114,5 +114,12 @@ class TopologyGeneratorTest {
                             feed.mbps(),
                             feed.durationS());
         };
+    }
+
+    private static List<String> findSiteIds(Federation federation, String prefix) {
+        return federation.sites().stream()
+                .map(Federation.Site::id)
+                .filter(id -> id.startsWith(prefix))
+                .toList();
     }
 }
