@@ -4,24 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.store.MemoryStore;
 import io.bwbroker.core.warmup.SampleConfigs;
+import io.bwbroker.core.warmup.SimulatedEnvironment;
 import io.bwbroker.proto.Directory;
-import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** The origin {@code a} places a hold in {@code z}, and then no signal arrives. */
-class StalledHoldEventTest implements BrokerEnvironment {
+class StalledHoldEventTest extends SimulatedEnvironment {
     private final Directory directory = SampleConfigs.createDirectory("a-z");
     private final List<Signal> signals = new ArrayList<>();
     private final List<String> events = new ArrayList<>();
     private long nowMs;
+
+    StalledHoldEventTest() {
+        super(new SplittableRandom(1));
+    }
 
     @Test
     void reportsAStalledHoldOnce() {
@@ -78,32 +80,14 @@ class StalledHoldEventTest implements BrokerEnvironment {
     }
 
     @Override
-    public OptionalLong getMajorityTimeMs() {
-        return OptionalLong.of(getLocalTimeMs());
-    }
-
-    @Override
     public long getLocalTimeMs() {
         return 1_800_000_000_000L + nowMs;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-        return new SplittableRandom(nowMs);
-    }
-
-    @Override
-    public long createSecret() {
-        return 1;
     }
 
     @Override
     public void sendSignal(String domainId, Signal signal) {
         signals.add(signal);
     }
-
-    @Override
-    public void onConfigCommitted(DomainConfig config) {}
 
     @Override
     public void logEvent(String event, String reservationId, String detail) {

@@ -2,7 +2,6 @@ package io.bwbroker.core.warmup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.Broker;
-import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.Reply;
 import io.bwbroker.core.StateMachine;
@@ -20,7 +19,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -106,10 +104,11 @@ public final class LocalFederation {
         } while (!deliveries.isEmpty());
     }
 
-    private final class Environment implements BrokerEnvironment {
+    private final class Environment extends SimulatedEnvironment {
         private final String domainId;
 
         Environment(String domainId) {
+            super(random);
             this.domainId = domainId;
         }
 
@@ -119,23 +118,8 @@ public final class LocalFederation {
         }
 
         @Override
-        public OptionalLong getMajorityTimeMs() {
-            return OptionalLong.of(getLocalTimeMs());
-        }
-
-        @Override
         public long getLocalTimeMs() {
             return START_S * 1000 + nowMs;
-        }
-
-        @Override
-        public RandomGenerator getRandom() {
-            return random;
-        }
-
-        @Override
-        public long createSecret() {
-            return random.nextLong();
         }
 
         @Override
@@ -147,11 +131,5 @@ public final class LocalFederation {
                 throw new UncheckedIOException(e);
             }
         }
-
-        @Override
-        public void onConfigCommitted(DomainConfig config) {}
-
-        @Override
-        public void logEvent(String event, String reservationId, String detail) {}
     }
 }

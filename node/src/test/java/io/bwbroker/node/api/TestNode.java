@@ -2,8 +2,8 @@ package io.bwbroker.node.api;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.Broker;
-import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.warmup.SimulatedEnvironment;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.replication.Replica;
@@ -12,16 +12,14 @@ import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 
 /** A real broker whose Raft status is scripted and whose signals go nowhere. */
-final class TestNode implements Replica, Neighbours, BrokerEnvironment {
+final class TestNode extends SimulatedEnvironment implements Replica, Neighbours {
     final NodeConfig config;
     final TestStore store = new TestStore();
     final List<Signal> sentSignals = new CopyOnWriteArrayList<>();
@@ -30,11 +28,11 @@ final class TestNode implements Replica, Neighbours, BrokerEnvironment {
     final AtomicInteger transferCount = new AtomicInteger();
 
     private final TestDomain domain;
-    private final Random random = new Random(1);
     private final List<Consumer<Status>> listeners = new ArrayList<>();
     private Status status = new Status(Role.CANDIDATE, 0, -1, false);
 
     TestNode(TestDomain domain, NodeConfig config, DomainConfig bootstrap) {
+        super(new Random(1));
         this.domain = domain;
         this.config = config;
         broker = new Broker(config.domain(), () -> bootstrap, store, this, BrokerOptions.DEFAULT);
@@ -73,11 +71,6 @@ final class TestNode implements Replica, Neighbours, BrokerEnvironment {
     }
 
     @Override
-    public OptionalLong getMajorityTimeMs() {
-        return OptionalLong.of(getLocalTimeMs());
-    }
-
-    @Override
     public void transferLeadership() {
         transferCount.incrementAndGet();
     }
@@ -98,25 +91,9 @@ final class TestNode implements Replica, Neighbours, BrokerEnvironment {
     }
 
     @Override
-    public RandomGenerator getRandom() {
-        return random;
-    }
-
-    @Override
-    public long createSecret() {
-        return random.nextLong();
-    }
-
-    @Override
     public void sendSignal(String domainId, Signal signal) {
         sentSignals.add(signal);
     }
-
-    @Override
-    public void onConfigCommitted(DomainConfig committedConfig) {}
-
-    @Override
-    public void logEvent(String event, String reservationId, String detail) {}
 
     @Override
     public void flush() {}

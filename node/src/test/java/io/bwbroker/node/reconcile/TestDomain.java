@@ -2,11 +2,11 @@ package io.bwbroker.node.reconcile;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.Broker;
-import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.StateMachine;
 import io.bwbroker.core.config.Tokens;
 import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.warmup.SimulatedEnvironment;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.security.CertificateAuthority;
@@ -28,14 +28,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
-import java.util.random.RandomGenerator;
 
 /** The leader of one domain of a {@link TestFederation}: a real broker, store and identity, whose entries commit at once. */
-final class TestDomain implements BrokerEnvironment, Neighbours {
+final class TestDomain extends SimulatedEnvironment implements Neighbours {
     final DomainDescriptor descriptor;
     final RocksStore store;
     final Broker broker;
@@ -43,12 +41,12 @@ final class TestDomain implements BrokerEnvironment, Neighbours {
 
     private final TestFederation federation;
     private final String id;
-    private final Random random = new Random(1);
     private Directory directory;
     private long appliedOffset;
 
     /** The domain owns a link to each of {@code linkedIds} and the site {@code site-ID}. */
     TestDomain(TestFederation federation, Path parent, String id, String... linkedIds) throws IOException {
+        super(new Random(1));
         this.federation = federation;
         this.id = id;
         Path path = Files.createDirectory(parent.resolve(id));
@@ -140,27 +138,6 @@ final class TestDomain implements BrokerEnvironment, Neighbours {
     public long getLocalTimeMs() {
         return TestFederation.START_S * 1000 + federation.clockOffsetMs;
     }
-
-    @Override
-    public OptionalLong getMajorityTimeMs() {
-        return OptionalLong.of(getLocalTimeMs());
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-        return random;
-    }
-
-    @Override
-    public long createSecret() {
-        return random.nextLong();
-    }
-
-    @Override
-    public void onConfigCommitted(DomainConfig config) {}
-
-    @Override
-    public void logEvent(String event, String reservationId, String detail) {}
 
     @Override
     public void flush() {}
