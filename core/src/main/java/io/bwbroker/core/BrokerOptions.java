@@ -1,6 +1,5 @@
 package io.bwbroker.core;
 
-import java.util.Locale;
 import java.util.Properties;
 
 /**
@@ -26,11 +25,11 @@ public record BrokerOptions(ContentionPolicy contentionPolicy, boolean earlyCran
     }
 
     public static BrokerOptions fromProperties(Properties properties) {
-        String policy = properties.getProperty("bwbroker.contentionPolicy", DEFAULT.contentionPolicy.name());
+        NodeSettings settings = new NodeSettings(properties);
         return new BrokerOptions(
-                ContentionPolicy.valueOf(policy.toUpperCase(Locale.ROOT)),
-                Boolean.parseBoolean(properties.getProperty("bwbroker.earlyCrankback", "" + DEFAULT.earlyCrankback)),
-                Integer.parseInt(properties.getProperty("bwbroker.shedThreshold", "" + DEFAULT.shedThreshold)));
+                settings.readEnum("contentionPolicy", DEFAULT.contentionPolicy),
+                settings.readBoolean("earlyCrankback", DEFAULT.earlyCrankback),
+                settings.readInteger("shedThreshold", DEFAULT.shedThreshold));
     }
 
     public BrokerOptions withContentionPolicy(ContentionPolicy policy) {

@@ -1,5 +1,6 @@
 package io.bwbroker.node;
 
+import io.bwbroker.core.NodeSettings;
 import java.util.Properties;
 import java.util.random.RandomGenerator;
 
@@ -10,11 +11,12 @@ import java.util.random.RandomGenerator;
  */
 record FaultInjection(long signalDelayMs, long signalLossPercent, long signalDuplicatePercent, long clockOffsetMs) {
     static FaultInjection fromProperties(Properties properties) {
+        NodeSettings settings = new NodeSettings(properties);
         return new FaultInjection(
-                readValue(properties, "signalDelayMs"),
-                readValue(properties, "signalLossPercent"),
-                readValue(properties, "signalDuplicatePercent"),
-                readValue(properties, "clockOffsetMs"));
+                settings.readLong("test.signalDelayMs", 0),
+                settings.readLong("test.signalLossPercent", 0),
+                settings.readLong("test.signalDuplicatePercent", 0),
+                settings.readLong("test.clockOffsetMs", 0));
     }
 
     /** Returns how often to send the next signal. */
@@ -24,9 +26,5 @@ record FaultInjection(long signalDelayMs, long signalLossPercent, long signalDup
             return 0;
         }
         return percentile < signalLossPercent + signalDuplicatePercent ? 2 : 1;
-    }
-
-    private static long readValue(Properties properties, String name) {
-        return Long.parseLong(properties.getProperty("bwbroker.test." + name, "0"));
     }
 }

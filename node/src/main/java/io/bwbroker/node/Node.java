@@ -3,6 +3,7 @@ package io.bwbroker.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.core.Broker;
 import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.NodeSettings;
 import io.bwbroker.core.warmup.WarmUp;
 import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.ApiServer;
@@ -109,7 +110,7 @@ final class Node {
                 fatalErrorHandler));
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/long-life.md.
-        if (Boolean.parseBoolean(properties.getProperty("bwbroker.trimHeap"))) {
+        if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
             HeapTrimmer.scheduleChecks(eventLoop, () -> replica.getStatistics().appliedOffset());
         }
     }

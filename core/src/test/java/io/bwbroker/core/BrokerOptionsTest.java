@@ -1,0 +1,36 @@
+package io.bwbroker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import java.util.Properties;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BrokerOptionsTest {
+    private final Properties properties = new Properties();
+
+    @Test
+    void propertiesOverrideTheDefaults() {
+        assertThat(BrokerOptions.fromProperties(properties)).isEqualTo(BrokerOptions.DEFAULT);
+
+        properties.setProperty("bwbroker.contentionPolicy", "backoff");
+        properties.setProperty("bwbroker.earlyCrankback", "false");
+        properties.setProperty("bwbroker.shedThreshold", "7");
+
+        assertThat(BrokerOptions.fromProperties(properties))
+                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bwbroker.contentionPolicy", "bwbroker.earlyCrankback", "bwbroker.shedThreshold"})
+    void invalidValueNamesItsKey(String key) {
+        properties.setProperty(key, "yes");
+
+        assertThatThrownBy(() -> BrokerOptions.fromProperties(properties))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageStartingWith(key + "=yes is not ");
+    }
+}
