@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionSet {
     /** What the connections need from the layer above. */
     public interface Handler {
-        /** Receives a complete request and eventually answers it. Must not throw. */
+        /** Receives a complete request and answers it, possibly later. Must not throw. */
         void handleRequest(Exchange exchange);
 
         @Nullable
