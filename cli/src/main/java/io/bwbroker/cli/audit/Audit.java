@@ -84,7 +84,7 @@ public final class Audit {
         forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, (id, domain) -> {
             network.addDirectory(domain.getDirectory());
             domain.forEachReservation(
-                    document -> firstRead.put(document.reservationId(), OriginRecord.summarize(document)));
+                    document -> firstRead.put(document.reservationId(), OriginRecord.summarizeReservation(document)));
         });
         firstRead.forEach(this::checkOriginRecord);
         long answerCount = 0;
@@ -209,7 +209,7 @@ public final class Audit {
                 PARALLEL_DOMAIN_COUNT,
                 (id, domain) -> domain.forEachReservation(document -> {
                     if (reservationIds.contains(document.reservationId())) {
-                        secondRead.put(document.reservationId(), OriginRecord.summarize(document));
+                        secondRead.put(document.reservationId(), OriginRecord.summarizeReservation(document));
                     }
                 }));
         Instant now = Instant.now();

@@ -59,10 +59,11 @@ final class Evidence {
     List<Violation> findViolations(OriginRecord before, OriginRecord after, Network network, Instant now) {
         List<Violation> violations = new ArrayList<>();
         if (chargeCount > 1 || creditCount > 1) {
-            report(violations, Promise.CHARGES, "has " + chargeCount + " charges and " + creditCount + " credits");
+            reportViolation(
+                    violations, Promise.CHARGES, "has " + chargeCount + " charges and " + creditCount + " credits");
         }
         if (allocationCount > 1) {
-            report(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
+            reportViolation(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
         }
         int hopIndex = after.outcome().route().domains().indexOf(domain);
         if (after.outcome().confirmed() && hopIndex >= 0) {
@@ -78,7 +79,7 @@ final class Evidence {
                 && domain.equals(refusal.domain())
                 && REASONS_WITH_DECISION.contains(refusal.reason())
                 && !refused) {
-            report(violations, Promise.DURABILITY, "has no decision for its " + refusal.reason() + " refusal");
+            reportViolation(violations, Promise.DURABILITY, "has no decision for its " + refusal.reason() + " refusal");
         }
         return violations;
     }
@@ -88,10 +89,10 @@ final class Evidence {
                 ? ", but is not on the confirmed path"
                 : ", but the reservation is " + after.describeState() + " at its origin";
         if (chargeCount + creditCount > 0) {
-            report(violations, Promise.CHARGES, "has " + (chargeCount > 0 ? "a charge" : "a credit") + cause);
+            reportViolation(violations, Promise.CHARGES, "has " + (chargeCount > 0 ? "a charge" : "a credit") + cause);
         }
         if (allocationCount > 0) {
-            report(violations, Promise.HOLDS, "has an allocation" + cause);
+            reportViolation(violations, Promise.HOLDS, "has an allocation" + cause);
         }
     }
 
@@ -105,16 +106,16 @@ final class Evidence {
                         : outcome.route().domains().get(hopIndex - 1),
                 charges.stream().skip(hopIndex + 1L).sum());
         if (charge != null && !charge.equals(expectedCharge)) {
-            report(violations, Promise.CHARGES, "charged " + charge + ", expected " + expectedCharge);
+            reportViolation(violations, Promise.CHARGES, "charged " + charge + ", expected " + expectedCharge);
         }
         if (credit != null && !after.progress().isAtLeast(Progress.RELEASING)) {
-            report(violations, Promise.CHARGES, "has a credit, but the reservation was not released");
+            reportViolation(violations, Promise.CHARGES, "has a credit, but the reservation was not released");
         } else if (credit != null) {
             long expectedMicros = after.creditsMicros().get(hopIndex);
             if (credit.amountMicros() != expectedMicros
                     || expectedMicros < 0
                     || expectedMicros > expectedCharge.amountMicros()) {
-                report(
+                reportViolation(
                         violations,
                         Promise.CHARGES,
                         "credited " + credit.amountMicros() + " micros; the origin states a credit of " + expectedMicros
@@ -127,7 +128,7 @@ final class Evidence {
                     || allocation.mbps() != outcome.mbps()
                     || allocation.start().getEpochSecond() != outcome.startS()
                     || allocation.end().getEpochSecond() != outcome.endS()) {
-                report(
+                reportViolation(
                         violations,
                         Promise.DURABILITY,
                         "has " + allocation + ", expected " + expectedLinks + " of " + outcome);
@@ -138,24 +139,24 @@ final class Evidence {
     private void checkRequiredRecords(
             List<Violation> violations, OriginRecord before, OriginRecord after, Instant now) {
         if (chargeCount == 0) {
-            report(violations, Promise.CHARGES, "has no charge");
+            reportViolation(violations, Promise.CHARGES, "has no charge");
         }
         if (!admitted) {
-            report(violations, Promise.DURABILITY, "has no admit decision");
+            reportViolation(violations, Promise.DURABILITY, "has no admit decision");
         }
         boolean hasEnded = after.ended() || after.outcome().endS() <= now.getEpochSecond();
         if (allocationCount == 0 && !hasEnded && !after.progress().isAtLeast(Progress.RELEASING)) {
-            report(violations, Promise.DURABILITY, "has no allocation");
+            reportViolation(violations, Promise.DURABILITY, "has no allocation");
         }
         if (before.progress() == Progress.RELEASED && allocationCount > 0) {
-            report(violations, Promise.HOLDS, "has an allocation after the release");
+            reportViolation(violations, Promise.HOLDS, "has an allocation after the release");
         }
         if (before.progress() == Progress.RELEASED && creditCount == 0) {
-            report(violations, Promise.CHARGES, "has no credit for the release");
+            reportViolation(violations, Promise.CHARGES, "has no credit for the release");
         }
     }
 
-    private void report(List<Violation> violations, Promise promise, String finding) {
+    private void reportViolation(List<Violation> violations, Promise promise, String finding) {
         violations.add(new Violation(promise, reservationId, "domain " + domain + " " + finding));
     }
 }

@@ -82,16 +82,16 @@ final class HistoryCheck {
         } else if (entry.status() == 404 && !isPut) {
             recordProgress(entry, Progress.UNKNOWN);
         } else if (entry.status() / 100 == 2 || (isPut && entry.status() == 409)) {
-            report(Promise.IDEMPOTENCE, entry, "has no reservation document");
+            reportViolation(Promise.IDEMPOTENCE, entry, "has no reservation document");
         }
     }
 
     private void checkDocument(Entry entry, Reservation document, JsonNode response) {
-        OriginRecord answered = OriginRecord.summarize(document);
+        OriginRecord answered = OriginRecord.summarizeReservation(document);
         OriginRecord current = originRecords.apply(entry.reservationId());
         recordProgress(entry, answered.progress());
         if (!entry.reservationId().equals(document.reservationId()) || !hasExpectedStatus(entry, answered)) {
-            report(
+            reportViolation(
                     Promise.IDEMPOTENCE,
                     entry,
                     "describes " + document.reservationId() + " as " + answered.describeState());
@@ -99,20 +99,21 @@ final class HistoryCheck {
         boolean lostConfirmation =
                 answered.outcome().confirmed() && !current.outcome().confirmed();
         if (lostConfirmation || !current.progress().isAtLeast(answered.progress())) {
-            report(
+            reportViolation(
                     lostConfirmation ? Promise.DURABILITY : Promise.IDEMPOTENCE,
                     entry,
                     "said " + answered.describeState() + ", but the origin now says " + current.describeState());
         } else if (answered.progress() != Progress.PENDING
                 && !answered.outcome().equals(current.outcome())) {
-            report(
+            reportViolation(
                     Promise.IDEMPOTENCE,
                     entry,
                     "said " + answered.outcome() + ", but the origin now says " + current.outcome());
         }
         JsonNode request = entry.request();
         if (request != null && !matchesRequest(request, response, answered.outcome())) {
-            report(Promise.DURABILITY, entry, "does not match its request " + request + ": " + answered.outcome());
+            reportViolation(
+                    Promise.DURABILITY, entry, "does not match its request " + request + ": " + answered.outcome());
         }
     }
 
@@ -167,7 +168,7 @@ final class HistoryCheck {
         return progress.ordinal();
     }
 
-    private void report(Promise promise, Entry entry, String finding) {
+    private void reportViolation(Promise promise, Entry entry, String finding) {
         violations.add(
                 promise, entry.reservationId(), "the " + entry.status() + " to " + entry.method() + " " + finding);
     }

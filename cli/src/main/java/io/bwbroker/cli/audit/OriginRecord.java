@@ -43,7 +43,7 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
             long totalMicros,
             @Nullable Refusal refusal) {}
 
-    static OriginRecord summarize(Reservation document) {
+    static OriginRecord summarizeReservation(Reservation document) {
         List<Hop> hops = document.hops();
         Route route = new Route(
                 document.source(),
@@ -60,7 +60,7 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
                 collectAmounts(hops, Hop::chargeMicros),
                 Objects.requireNonNullElse(document.totalMicros(), ABSENT),
                 document.refusal());
-        Progress progress = Progress.classify(document);
+        Progress progress = Progress.classifyReservation(document);
         return new OriginRecord(
                 progress,
                 "ended".equals(document.state()),

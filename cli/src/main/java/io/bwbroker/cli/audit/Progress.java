@@ -12,7 +12,7 @@ enum Progress {
     RELEASING,
     RELEASED;
 
-    static Progress classify(Reservation reservation) {
+    static Progress classifyReservation(Reservation reservation) {
         if (reservation.outcome() == Reservation.Outcome.PENDING) {
             return PENDING;
         }

@@ -33,7 +33,7 @@ public record LoadReport(
         List<Second> seconds) {
 
     public record Percentiles(double p50Ms, double p90Ms, double p99Ms, double p999Ms, double maxMs) {
-        static Percentiles summarize(AbstractHistogram micros) {
+        static Percentiles summarizeHistogram(AbstractHistogram micros) {
             return new Percentiles(
                     micros.getValueAtPercentile(50) / 1e3,
                     micros.getValueAtPercentile(90) / 1e3,

@@ -113,9 +113,9 @@ final class LoadStatistics {
                 new TreeMap<>(errors),
                 retries,
                 confirmedCount == 0 ? 0 : confirmedCount / elapsedS,
-                Percentiles.summarize(latencyMicros),
-                Percentiles.summarize(shedLatencyMicros),
-                Percentiles.summarize(lagMicros),
+                Percentiles.summarizeHistogram(latencyMicros),
+                Percentiles.summarizeHistogram(shedLatencyMicros),
+                Percentiles.summarizeHistogram(lagMicros),
                 IntStream.range(0, seconds.size())
                         .mapToObj(index -> summarizeSecond(index, seconds.get(index)))
                         .toList());
@@ -128,6 +128,6 @@ final class LoadStatistics {
                 counts.refused,
                 counts.shed,
                 counts.failed,
-                Percentiles.summarize(counts.latencyMicros));
+                Percentiles.summarizeHistogram(counts.latencyMicros));
     }
 }

@@ -49,7 +49,7 @@ final class Authorities {
         return Files.exists(staged.path()) ? Stage.STAGED : Stage.NONE;
     }
 
-    /** Returns the certificate file of the CA that issues certificates after {@link #activate}. */
+    /** Returns the certificate file of the CA that issues certificates after {@link #activateCa}. */
     Path getActiveCaFile() {
         return active.getCaFile();
     }
@@ -72,35 +72,35 @@ final class Authorities {
                 .write(node.certificateFile(), node.keyFile());
     }
 
-    void stage(String domainId, List<NodeConfig> nodes) throws IOException {
+    void stageCa(String domainId, List<NodeConfig> nodes) throws IOException {
         if (getStage() == Stage.NONE) {
             Files.createDirectories(temporary.path());
             CertificateAuthority.create(domainId).write(temporary.getCaFile(), temporary.getCaKeyFile());
             DurableFiles.syncPath(temporary.path());
-            rename(temporary, staged);
+            renameDirectory(temporary, staged);
         }
         String bundle = String.join("", readTrustedCertificates());
         writeTrust(nodes, bundle);
         Pem.writeFile(domain.getCaFile(), bundle, "rw-r--r--");
     }
 
-    void activate() throws IOException {
+    void activateCa() throws IOException {
         if (getStage() == Stage.STAGED) {
-            rename(staged, active);
+            renameDirectory(staged, active);
         }
     }
 
     /** Makes the active CA the only one, and deletes the old CA's key. */
-    void retire(List<NodeConfig> nodes) throws IOException {
+    void retireOldCa(List<NodeConfig> nodes) throws IOException {
         CertificateAuthority authority = read(active);
         writeTrust(nodes, authority.getCertificatePem());
         authority.write(domain.getCaFile(), domain.getCaKeyFile());
     }
 
-    /** Ends a rotation once the result of {@link #retire} is published. */
+    /** Ends a rotation once the result of {@link #retireOldCa} is published. */
     void completeRotation() throws IOException {
         DurableFiles.syncPath(domain.path());
-        rename(active, temporary);
+        renameDirectory(active, temporary);
         MoreFiles.deleteRecursively(temporary.path(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
@@ -110,7 +110,7 @@ final class Authorities {
         }
     }
 
-    private void rename(DomainDirectory source, DomainDirectory target) throws IOException {
+    private void renameDirectory(DomainDirectory source, DomainDirectory target) throws IOException {
         Files.move(source.path(), target.path(), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncPath(domain.path());
     }

@@ -35,7 +35,7 @@ final class CertificateCommand {
             if (authorities.getStage() == Stage.ACTIVE) {
                 throw new CommandException("a new CA is already active; finish with `carrier certificate retire-ca`");
             }
-            authorities.stage(carrier.readDomain().id(), carrier.readNodeConfigs());
+            authorities.stageCa(carrier.readDomain().id(), carrier.readNodeConfigs());
             publishAuthorities(carrier, authorities);
             System.out.println(
                     "Run `carrier certificate activate-ca` once every neighbour and customer has the new CA.");
@@ -54,7 +54,7 @@ final class CertificateCommand {
             if (authorities.getStage() == Stage.NONE || !published.containsAll(authorities.readTrustedCertificates())) {
                 throw new CommandException("no new CA is published; run `carrier certificate stage-ca` first");
             }
-            authorities.activate();
+            authorities.activateCa();
             issueCertificates(carrier, authorities);
             System.out.println("Then run `carrier certificate retire-ca`.");
         }
@@ -68,7 +68,7 @@ final class CertificateCommand {
                 throw new CommandException("no new CA is active; run `carrier certificate activate-ca` first");
             }
             checkNodesUseAuthority(carrier.readDomain(), authorities.getActiveCaFile());
-            authorities.retire(carrier.readNodeConfigs());
+            authorities.retireOldCa(carrier.readNodeConfigs());
             publishAuthorities(carrier, authorities);
             authorities.completeRotation();
         }

@@ -32,7 +32,7 @@ final class DataDirectory {
         fillerFile = path.resolve("chaos-filler");
     }
 
-    void wipe() throws IOException {
+    void deleteContents() throws IOException {
         MoreFiles.deleteDirectoryContents(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
@@ -43,7 +43,7 @@ final class DataDirectory {
 
     /** Replaces the content with that of the last {@link #saveCopy}, and deletes the copy. */
     void restoreCopy() throws IOException {
-        wipe();
+        deleteContents();
         copyTree(copyPath, path);
         deleteCopy();
     }

@@ -92,7 +92,7 @@ final class LastCapacity {
         run.addFigure("refusals", refusals);
         run.addFigure("false_refusals", falseRefusalCount);
         run.addFigure("http_429", client.getRetryCounts().overloaded());
-        run.require(falseRefusalCount == 0, falseRefusalCount + " refused requests would have fitted");
+        run.requireCondition(falseRefusalCount == 0, falseRefusalCount + " refused requests would have fitted");
         run.healFaults();
     }
 

@@ -67,7 +67,8 @@ final class LeakedHolds {
         run.finishLoad();
         run.addFigure("stalled_percent", workload.computeStalledPercent());
         run.addFigure("stalled_holds", stalledHoldCount);
-        run.require(workload.computeStalledPercent() >= TARGET_STALLED_PERCENT, "the faults stalled too few setups");
+        run.requireCondition(
+                workload.computeStalledPercent() >= TARGET_STALLED_PERCENT, "the faults stalled too few setups");
 
         long freeMbps = readLinks().stream()
                 .mapToLong(link -> link.capacityMbps() - link.peakCommittedMbps())
@@ -75,7 +76,7 @@ final class LeakedHolds {
                 .orElseThrow();
         long bookedMbps = bookRoute(freeMbps);
         run.addFigure("last_capacity_mbps", bookedMbps);
-        run.require(
+        run.requireCondition(
                 bookedMbps == freeMbps, "only " + bookedMbps + " of the last " + freeMbps + " Mbps could be booked");
         originalLinks.forEach(link -> setCapacity(link, link.capacityMbps()));
     }

@@ -25,7 +25,8 @@ final class NetworkFaults {
         run.faults.partitionNodes(leaders, others);
         run.awaitServiceDuringFault(ProcessFaults.FAULT_DURATION);
         for (Node leader : leaders) {
-            run.require(!run.faults.isLeader(leader), "isolated node " + leader.id() + " is still a ready leader");
+            run.requireCondition(
+                    !run.faults.isLeader(leader), "isolated node " + leader.id() + " is still a ready leader");
         }
         run.healFaults();
         run.finishLoadWithoutRefusals();

@@ -101,7 +101,7 @@ final class ProcessFaults {
         run.healFaults();
         for (CompletableFuture<Answer> future : answers) {
             Answer answer = future.join();
-            run.require(
+            run.requireCondition(
                     answer.status() == 200 || answer.isConfirmed() || answer.isRefused(),
                     "the deposed leader answered " + answer.status() + " to " + answer.call());
         }
@@ -172,8 +172,8 @@ final class ProcessFaults {
         long lateRefusalCount = workload.getFaultRefusalCount() - earlyRefusalCount;
         run.addFigure("stalled_holds_after_15_s", earlyHoldCount);
         run.addFigure("stalled_holds_after_60_s", lateHoldCount);
-        run.require(lateHoldCount <= earlyHoldCount, "the number of stalled holds grew during the outage");
-        run.require(lateRefusalCount == 0, lateRefusalCount + " new feeds were refused instead of rerouted");
+        run.requireCondition(lateHoldCount <= earlyHoldCount, "the number of stalled holds grew during the outage");
+        run.requireCondition(lateRefusalCount == 0, lateRefusalCount + " new feeds were refused instead of rerouted");
         run.healFaults();
         run.addFigure("feeds_refused_by_outage", workload.getFaultRefusalCount());
         run.finishLoad();

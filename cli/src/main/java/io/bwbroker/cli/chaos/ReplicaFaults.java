@@ -54,14 +54,14 @@ final class ReplicaFaults {
         run.addFigure("victim", hasStopped ? "stopped" : "recovered");
         if (hasStopped) {
             faults.killNodes(List.of(victim));
-            disk.wipe();
+            disk.deleteContents();
         }
         recoverVictim();
     }
 
     void wipeDisk() throws IOException, InterruptedException {
         faults.killNodes(List.of(victim));
-        disk.wipe();
+        disk.deleteContents();
         recoverVictim();
     }
 
@@ -102,7 +102,7 @@ final class ReplicaFaults {
         if (rollsBack) {
             disk.restoreCopy();
         } else {
-            disk.wipe();
+            disk.deleteContents();
         }
         faults.startNodes(List.of(victim, staleNode));
         for (Node node : List.of(victim, staleNode)) {
@@ -110,7 +110,7 @@ final class ReplicaFaults {
                     "node " + node.id() + " answers",
                     () -> run.cluster.fetchStatus(node).isPresent());
         }
-        run.require(
+        run.requireCondition(
                 !Polling.tryWaitUntil(
                         ProcessFaults.FAULT_DURATION, () -> faults.isLeader(victim) || faults.isLeader(staleNode)),
                 "nodes " + victim.id() + " and " + staleNode.id() + " elected a leader without the confirmed data");
@@ -122,7 +122,8 @@ final class ReplicaFaults {
         promoteVictim();
         run.finishLoad();
         run.addFigure("start_error_s", workload.getMaxStartErrorS());
-        run.require(workload.getMaxStartErrorS() <= MAX_START_ERROR_S, "a default start followed the wrong clock");
+        run.requireCondition(
+                workload.getMaxStartErrorS() <= MAX_START_ERROR_S, "a default start followed the wrong clock");
     }
 
     /** Copies the victim's disk, and lets the victim advance beyond the copy in view of both other nodes. */

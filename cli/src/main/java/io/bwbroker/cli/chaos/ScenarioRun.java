@@ -131,7 +131,7 @@ final class ScenarioRun implements AutoCloseable {
         addFigure("http_503", report.retries().unavailable());
         addFigure("http_429", report.retries().overloaded());
         addFigure("resent", report.retries().resent());
-        require(report.errors().isEmpty(), "calls failed: " + report.errors());
+        requireCondition(report.errors().isEmpty(), "calls failed: " + report.errors());
         return report;
     }
 
@@ -146,7 +146,7 @@ final class ScenarioRun implements AutoCloseable {
     /** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */
     void finishLoadWithoutRefusals() throws InterruptedException {
         Map<String, Long> refusals = finishLoad().refusals();
-        require(
+        requireCondition(
                 refusals.keySet().stream().noneMatch(MixedWorkload.FAULT_REASONS::contains),
                 "the fault caused refusals: " + refusals);
     }
@@ -163,7 +163,7 @@ final class ScenarioRun implements AutoCloseable {
                         .noneMatch(hold -> reservationIds.contains(hold.reservationId())));
         long releaseMs = Polling.measureElapsedMs(reachableNanos);
         addMaximum("holds_gone_ms", releaseMs);
-        require(
+        requireCondition(
                 releaseMs <= HOLD_TIMEOUT.toMillis(),
                 "holds remained " + releaseMs + " ms after every node was reachable");
         faults.awaitReady(cluster.listNodes());
@@ -186,7 +186,7 @@ final class ScenarioRun implements AutoCloseable {
     }
 
     /** Fails the scenario with {@code problem} unless {@code condition} holds, but lets it continue. */
-    void require(boolean condition, String problem) {
+    void requireCondition(boolean condition, String problem) {
         if (!condition) {
             problems.add(problem);
         }
@@ -212,8 +212,8 @@ final class ScenarioRun implements AutoCloseable {
                 && report.pendingCount() > 0
                 && Polling.measureElapsedMs(startNanos) < HOLD_TIMEOUT.toMillis());
         addFigure("audited_answers", report.historyAnswerCount());
-        require(report.isClean(), "the audit found violations: " + report.violationCounts());
-        require(report.pendingCount() == 0, report.pendingCount() + " reservations are still pending");
+        requireCondition(report.isClean(), "the audit found violations: " + report.violationCounts());
+        requireCondition(report.pendingCount() == 0, report.pendingCount() + " reservations are still pending");
         return report;
     }
 

@@ -53,14 +53,14 @@ final class ConsoleApi {
     Object handleCall(String operation, Parameters parameters) {
         return switch (operation) {
             case "context" -> context;
-            case "overview" -> Overview.collect(monitors);
+            case "overview" -> Overview.collectOverview(monitors);
             case "calendar" -> listCalendarSteps(parameters);
             case "search" -> searchReservations(parameters);
             case "get" -> getReservation(parameters);
-            case "quote" -> quote(parameters);
-            case "book" -> book(parameters);
-            case "extend" -> extend(parameters);
-            case "release" -> release(parameters);
+            case "quote" -> quoteFeed(parameters);
+            case "book" -> bookFeed(parameters);
+            case "extend" -> extendReservation(parameters);
+            case "release" -> releaseReservation(parameters);
             default -> throw new HttpException(404, "there is no call " + operation);
         };
     }
@@ -77,18 +77,19 @@ final class ConsoleApi {
 
     private ReservationIndex.Page searchReservations(Parameters parameters) {
         viewer.requireCustomer();
-        return index.search(parameters.getText("text"), parameters.getText("status"), parameters.getCount("page"));
+        return index.searchReservations(
+                parameters.getText("text"), parameters.getText("status"), parameters.getCount("page"));
     }
 
     private Reservation getReservation(Parameters parameters) {
         String requestId = parameters.getText("request_id");
-        return index.update(viewer.requireOrigin(parameters.getText("origin"))
+        return index.updateReservation(viewer.requireOrigin(parameters.getText("origin"))
                 .get(requestId)
                 .orElseThrow(() -> new HttpException(404, "there is no reservation " + requestId)));
     }
 
     /** Returns the quote of the primary path, followed by that of the backup if one is requested. */
-    private List<Quote> quote(Parameters parameters) {
+    private List<Quote> quoteFeed(Parameters parameters) {
         BrokerClient origin = viewer.requireOrigin(findOrigin(parameters));
         boolean backup = parameters.getFlag("backup");
         List<Quote> quotes = new ArrayList<>(List.of(
@@ -102,11 +103,11 @@ final class ConsoleApi {
     }
 
     /** Returns the primary reservation, followed by the backup if one is requested. */
-    private List<Reservation> book(Parameters parameters) {
+    private List<Reservation> bookFeed(Parameters parameters) {
         BrokerClient origin = viewer.requireWritableOrigin(findOrigin(parameters));
         String requestId = parameters.getText("request_id");
         boolean backup = parameters.getFlag("backup");
-        Reservation primary = index.update(origin.reserve(
+        Reservation primary = index.updateReservation(origin.reserve(
                 requestId, createRequest(parameters).protectable(backup).build()));
         if (!backup || !primary.isConfirmed()) {
             return List.of(primary);
@@ -117,19 +118,20 @@ final class ConsoleApi {
                 .end(primary.end())
                 .diverseFrom(requestId)
                 .build();
-        return List.of(primary, index.update(origin.reserve(requestId + BookCommand.BACKUP_SUFFIX, backupRequest)));
+        return List.of(
+                primary, index.updateReservation(origin.reserve(requestId + BookCommand.BACKUP_SUFFIX, backupRequest)));
     }
 
-    private Reservation extend(Parameters parameters) {
-        return index.update(viewer.requireWritableOrigin(parameters.getText("origin"))
+    private Reservation extendReservation(Parameters parameters) {
+        return index.updateReservation(viewer.requireWritableOrigin(parameters.getText("origin"))
                 .extend(
                         parameters.getText("request_id"),
                         parameters.getText("extends"),
                         Duration.ofSeconds(parameters.getCount("duration_s"))));
     }
 
-    private Reservation release(Parameters parameters) {
-        return index.update(
+    private Reservation releaseReservation(Parameters parameters) {
+        return index.updateReservation(
                 viewer.requireWritableOrigin(parameters.getText("origin")).release(parameters.getText("request_id")));
     }
 
@@ -140,7 +142,7 @@ final class ConsoleApi {
     private static ReservationRequest.Builder createRequest(Parameters parameters) {
         return ReservationRequest.between(
                         parameters.getText("source"), parameters.getText("destination"), parameters.getCount("mbps"))
-                .start(parameters.has("start") ? parameters.getTime("start") : null)
+                .start(parameters.hasField("start") ? parameters.getTime("start") : null)
                 .duration(Duration.ofSeconds(parameters.getCount("duration_s")));
     }
 }

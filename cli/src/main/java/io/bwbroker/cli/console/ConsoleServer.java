@@ -157,15 +157,16 @@ final class ConsoleServer implements AutoCloseable {
             if (asset == null) {
                 throw new HttpException(404, "there is no such file");
             }
-            send(exchange, 200, MEDIA_TYPES.getOrDefault(match.group(1), "text/plain"), asset.readAllBytes());
+            sendResponse(exchange, 200, MEDIA_TYPES.getOrDefault(match.group(1), "text/plain"), asset.readAllBytes());
         }
     }
 
     private static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
-        send(exchange, statusCode, "application/json", Json.write(value).getBytes(UTF_8));
+        sendResponse(exchange, statusCode, "application/json", Json.write(value).getBytes(UTF_8));
     }
 
-    private static void send(HttpExchange exchange, int statusCode, String mediaType, byte[] body) throws IOException {
+    private static void sendResponse(HttpExchange exchange, int statusCode, String mediaType, byte[] body)
+            throws IOException {
         exchange.getResponseHeaders().set("Content-Type", mediaType + "; charset=utf-8");
         exchange.sendResponseHeaders(statusCode, body.length);
         exchange.getResponseBody().write(body);

@@ -16,7 +16,7 @@ record Overview(
         @Nullable Double medianMs,
         @Nullable Double p99Ms) {
 
-    static Overview collect(List<DomainMonitor> monitors) {
+    static Overview collectOverview(List<DomainMonitor> monitors) {
         Map<String, List<NodeHealth>> nodesByDomain = new TreeMap<>();
         List<LinkLoad> links = new ArrayList<>();
         SetupHistogram rates = SetupHistogram.EMPTY;

@@ -28,7 +28,7 @@ record Parameters(JsonNode body) {
         }
     }
 
-    boolean has(String field) {
+    boolean hasField(String field) {
         return body.hasNonNull(field);
     }
 

@@ -69,7 +69,7 @@ final class ReservationIndex {
     }
 
     /** Stores {@code reservation} unless a later state of it is known, and returns it. */
-    Reservation update(Reservation reservation) {
+    Reservation updateReservation(Reservation reservation) {
         entries.merge(
                 new Key(reservation.createdAt().getEpochSecond(), reservation.reservationId()),
                 createEntry(reservation),
@@ -78,7 +78,7 @@ final class ReservationIndex {
     }
 
     /** Finds the reservations that contain every word of {@code text} and, unless it is empty, have {@code status}. */
-    Page search(String text, String status, int pageIndex) {
+    Page searchReservations(String text, String status, int pageIndex) {
         int loadingOriginCount = 0;
         List<String> failedOrigins = new ArrayList<>();
         for (var reload : reloadsByOrigin.entrySet()) {
@@ -102,7 +102,7 @@ final class ReservationIndex {
     }
 
     private boolean reloadOrigin(BrokerClient client) {
-        client.list(ReservationFilter.ALL).forEach(this::update);
+        client.list(ReservationFilter.ALL).forEach(this::updateReservation);
         return true;
     }
 

@@ -28,7 +28,7 @@ final class ScheduleBooker {
     List<BookingResult> bookRows(List<ScheduleRow> rows, Runnable progressListener) {
         Map<String, BookingResult> resultsByRequestId = new ConcurrentHashMap<>();
         OriginWorkers.run(rows, federation, (row, origin) -> {
-            BookingResult result = send(origin, row, row.requestId(), row.createRequest(), row.backup());
+            BookingResult result = sendRequest(origin, row, row.requestId(), row.createRequest(), row.backup());
             resultsByRequestId.put(row.requestId(), result);
             if (row.backup()) {
                 result = bookBackup(origin, result);
@@ -62,10 +62,10 @@ final class ScheduleBooker {
         ReservationRequest.Builder request = dryRun
                 ? row.createRequest().diverseFromPath(primary.path())
                 : row.createRequest().diverseFrom(row.requestId());
-        return send(origin, row, row.getBackupRequestId(), request, false);
+        return sendRequest(origin, row, row.getBackupRequestId(), request, false);
     }
 
-    private BookingResult send(
+    private BookingResult sendRequest(
             BrokerClient origin,
             ScheduleRow row,
             String requestId,
@@ -77,7 +77,7 @@ final class ScheduleBooker {
                             row,
                             requestId,
                             origin.quote(request.protectable(protectable).build()))
-                    : BookingResult.of(row, reserve(origin, requestId, request, protectable));
+                    : BookingResult.of(row, reserveFeed(origin, requestId, request, protectable));
         } catch (RejectedException failure) {
             return BookingResult.of(row, requestId, Outcome.REJECTED, failure.getMessage());
         } catch (BrokerException failure) {
@@ -85,7 +85,7 @@ final class ScheduleBooker {
         }
     }
 
-    private static Reservation reserve(
+    private static Reservation reserveFeed(
             BrokerClient origin, String requestId, ReservationRequest.Builder request, boolean protectable) {
         try {
             return origin.reserve(requestId, request.protectable(protectable).build());

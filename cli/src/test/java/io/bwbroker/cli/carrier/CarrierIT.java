@@ -236,7 +236,7 @@ class CarrierIT {
         assertThat(listLogLines("core")).anyMatch(line -> line.contains("Imported the store"));
 
         assertThat(Objects.requireNonNull(reserveFeed().refusal()).detail()).contains("suspended-after-restore");
-        CommandResult reconciliation = execute("core", "reconcile --json");
+        CommandResult reconciliation = executeCommand("core", "reconcile --json");
         assertThat(reconciliation.exitCode()).isEqualTo(1);
         assertThat(reconciliation.stdout()).contains(lostId);
         run("core", "carrier resume");
@@ -355,18 +355,18 @@ class CarrierIT {
     }
 
     private String run(String carrier, String arguments) throws Exception {
-        CommandResult result = execute(carrier, arguments);
+        CommandResult result = executeCommand(carrier, arguments);
         assertThat(result.exitCode()).as("%s: %s", arguments, result).isZero();
         return result.stdout();
     }
 
     private void assertFails(String carrier, String arguments, String expectedMessage) throws Exception {
-        CommandResult result = execute(carrier, arguments);
+        CommandResult result = executeCommand(carrier, arguments);
         assertThat(result.stderr()).contains("error: ", expectedMessage);
         assertThat(result.exitCode()).isEqualTo(2);
     }
 
-    private CommandResult execute(String carrier, String arguments) throws Exception {
+    private CommandResult executeCommand(String carrier, String arguments) throws Exception {
         List<String> command =
                 new ArrayList<>(List.of(directory.resolve("home/bin/bwbroker").toString()));
         command.addAll(Splitter.on(' ').splitToList(arguments));

@@ -17,10 +17,10 @@ class ReservationIndexTest {
     @Test
     void returnsOnePageOfTheMatchesNewestFirst() {
         for (int number = 0; number < 80_000; number++) {
-            index.update(createReservation(number, number % 2 == 0 ? "active" : "ended"));
+            index.updateReservation(createReservation(number, number % 2 == 0 ? "active" : "ended"));
         }
 
-        Page page = index.search(" STADIUM-4 transit ", "active", 1);
+        Page page = index.searchReservations(" STADIUM-4 transit ", "active", 1);
 
         assertThat(page.totalCount()).isEqualTo(80_000);
         assertThat(page.matchCount()).isEqualTo(8_000);
@@ -29,20 +29,20 @@ class ReservationIndexTest {
                 .first()
                 .extracting(Summary::requestId)
                 .isEqualTo("r79494");
-        assertThat(index.search("", "", Integer.MAX_VALUE)
+        assertThat(index.searchReservations("", "", Integer.MAX_VALUE)
                         .reservations()
                         .getLast()
                         .requestId())
                 .isEqualTo("r0");
-        assertThat(index.search("absent", "", 3).reservations()).isEmpty();
+        assertThat(index.searchReservations("absent", "", 3).reservations()).isEmpty();
     }
 
     @Test
     void ignoresAnOlderStateFromASlowListing() {
-        index.update(createReservation(1, "released"));
-        index.update(createReservation(1, "active"));
+        index.updateReservation(createReservation(1, "released"));
+        index.updateReservation(createReservation(1, "active"));
 
-        assertThat(index.search("", "", 0).reservations())
+        assertThat(index.searchReservations("", "", 0).reservations())
                 .extracting(Summary::status)
                 .containsExactly("released");
     }

@@ -110,7 +110,7 @@ public final class Calendar {
 
     private static @Nullable Node addChange(@Nullable Node node, long timeS, long change) {
         if (node == null) {
-            return update(new Node(timeS, change));
+            return updateNode(new Node(timeS, change));
         }
         if (timeS < node.timeS) {
             node.left = addChange(node.left, timeS, change);
@@ -122,7 +122,7 @@ public final class Calendar {
                 return removeRoot(node);
             }
         }
-        return balance(node);
+        return rebalanceNode(node);
     }
 
     private static @Nullable Node removeRoot(Node node) {
@@ -132,7 +132,7 @@ public final class Calendar {
         Node successor = findFirst(node.right);
         successor.right = removeFirst(node.right);
         successor.left = node.left;
-        return balance(successor);
+        return rebalanceNode(successor);
     }
 
     private static Node findFirst(Node node) {
@@ -144,10 +144,10 @@ public final class Calendar {
             return node.right;
         }
         node.left = removeFirst(node.left);
-        return balance(node);
+        return rebalanceNode(node);
     }
 
-    private static Node balance(Node node) {
+    private static Node rebalanceNode(Node node) {
         Node left = node.left;
         Node right = node.right;
         if (left != null && left.height > getHeight(right) + 1) {
@@ -158,22 +158,22 @@ public final class Calendar {
             boolean inner = getHeight(right.left) > getHeight(right.right);
             return rotateLeft(node, inner && right.left != null ? rotateRight(right, right.left) : right);
         }
-        return update(node);
+        return updateNode(node);
     }
 
     private static Node rotateRight(Node node, Node left) {
         node.left = left.right;
-        left.right = update(node);
-        return update(left);
+        left.right = updateNode(node);
+        return updateNode(left);
     }
 
     private static Node rotateLeft(Node node, Node right) {
         node.right = right.left;
-        right.left = update(node);
-        return update(right);
+        right.left = updateNode(node);
+        return updateNode(right);
     }
 
-    private static Node update(Node node) {
+    private static Node updateNode(Node node) {
         long sumThroughNode = getSum(node.left) + node.change;
         node.sum = sumThroughNode + getSum(node.right);
         node.maxPrefixSum = Math.max(getMaxPrefixSum(node.left), sumThroughNode + getMaxPrefixSum(node.right));

@@ -19,18 +19,18 @@ public final class Identifiers {
     }
 
     public static void checkName(String field, String name) {
-        check(field, name, MAX_NAME_LENGTH);
+        checkIdentifier(field, name, MAX_NAME_LENGTH);
     }
 
     public static void checkRequestId(String field, String requestId) {
-        check(field, requestId, MAX_REQUEST_ID_LENGTH);
+        checkIdentifier(field, requestId, MAX_REQUEST_ID_LENGTH);
     }
 
     public static String createReservationId(String origin, String customer, String requestId) {
         return origin + '/' + customer + '/' + requestId;
     }
 
-    private static void check(String field, String text, int maxLength) {
+    private static void checkIdentifier(String field, String text, int maxLength) {
         if (!isValid(text, maxLength)) {
             String excerpt = text.length() > maxLength ? text.substring(0, maxLength) + "..." : text;
             throw new InvalidInputException(

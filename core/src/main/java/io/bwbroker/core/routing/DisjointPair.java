@@ -42,7 +42,7 @@ final class DisjointPair {
             }
         }
         for (int unit = 0; unit < 2; unit++) {
-            if (!augment(edges, 2 * topology.getDomainCount(), 2 * origin + 1, 2 * destination)) {
+            if (!augmentFlow(edges, 2 * topology.getDomainCount(), 2 * origin + 1, 2 * destination)) {
                 return null;
             }
         }
@@ -59,7 +59,7 @@ final class DisjointPair {
     }
 
     /** Sends one unit along a cheapest residual path, found with Bellman-Ford because used edges have negative cost. */
-    private static boolean augment(List<Edge> edges, int vertexCount, int source, int sink) {
+    private static boolean augmentFlow(List<Edge> edges, int vertexCount, int source, int sink) {
         int[] costs = new int[vertexCount];
         Edge[] lastEdges = new Edge[vertexCount];
         Arrays.fill(costs, Integer.MAX_VALUE);

@@ -35,19 +35,19 @@ record Session(LocalDomain domain, Border border, Channel channel) {
 
     /** Returns once both domains have replicated the statement. */
     SignedStatement run() {
-        exchange(ReconcileMessage.newBuilder().setProposal(border.proposal()));
+        exchangeMessages(ReconcileMessage.newBuilder().setProposal(border.proposal()));
         try (LedgerSnapshot snapshot = domain.openSnapshot()) {
             ByteString statement = compareLedgers(snapshot).toByteString();
             SignedStatement signedStatement = signStatement(statement, snapshot);
             domain.storeDocument(
                     Statements.createName(border.getNeighbourId(), snapshot.timeMs(), statement),
                     signedStatement.toByteString());
-            exchange(ReconcileMessage.newBuilder().setStored(true));
+            exchangeMessages(ReconcileMessage.newBuilder().setStored(true));
             return signedStatement;
         }
     }
 
-    private ReconcileMessage exchange(ReconcileMessage.Builder message) {
+    private ReconcileMessage exchangeMessages(ReconcileMessage.Builder message) {
         ReconcileMessage answer = channel.exchangeMessages(message);
         if (answer.hasError()) {
             throw new ReconciliationException(
@@ -63,8 +63,8 @@ record Session(LocalDomain domain, Border border, Channel channel) {
         BucketDigests digests = new BucketDigests();
         LedgerPosition position = border.scanEntries(snapshot, LedgerPosition.START, digests::addEntry);
         LedgerSummary local = digests.createSummary();
-        LedgerSummary neighbour =
-                exchange(ReconcileMessage.newBuilder().setSummary(local)).getSummary();
+        LedgerSummary neighbour = exchangeMessages(ReconcileMessage.newBuilder().setSummary(local))
+                .getSummary();
         BucketDigests.Plan plan = digests.planPages(neighbour);
         Statement.Builder statement = Statements.createBuilder(
                         border.proposal(),
@@ -94,7 +94,7 @@ record Session(LocalDomain domain, Border border, Channel channel) {
         for (int index = 0; index < pages.size(); index++) {
             List<BorderEntry> local = pages.get(index);
             List<BorderEntry> neighbour = Messages.decodeEntries(
-                    exchange(ReconcileMessage.newBuilder().setEntries(Messages.encodeEntries(local)))
+                    exchangeMessages(ReconcileMessage.newBuilder().setEntries(Messages.encodeEntries(local)))
                             .getEntries());
             checkPage(neighbour, pageBuckets.get(index));
             mismatches.addAll(EntryComparison.findMismatches(local, neighbour));
@@ -129,8 +129,9 @@ record Session(LocalDomain domain, Border border, Channel channel) {
         try (LedgerSnapshot laterSnapshot = domain.openSnapshot()) {
             localClaim = new InFlightCheck(border, laterSnapshot, comparedPosition).createClaim(mismatches);
         }
-        InFlightClaim neighbourClaim =
-                exchange(ReconcileMessage.newBuilder().setInFlight(localClaim)).getInFlight();
+        InFlightClaim neighbourClaim = exchangeMessages(
+                        ReconcileMessage.newBuilder().setInFlight(localClaim))
+                .getInFlight();
         BitSet inFlightIndexes = new BitSet();
         localClaim.getMismatchIndexesList().forEach(inFlightIndexes::set);
         for (int index : neighbourClaim.getMismatchIndexesList()) {
@@ -157,8 +158,9 @@ record Session(LocalDomain domain, Border border, Channel channel) {
                 .setCertificatePem(signer.getCertificatePem())
                 .setSignature(ByteString.copyFrom(signer.sign(data)))
                 .build();
-        PartySignature neighbour =
-                exchange(ReconcileMessage.newBuilder().setSignature(local)).getSignature();
+        PartySignature neighbour = exchangeMessages(
+                        ReconcileMessage.newBuilder().setSignature(local))
+                .getSignature();
         checkMessage(
                 neighbour.getSerializedSize() <= MAX_SIGNATURE_BYTES
                         && Signatures.verify(
