@@ -24,6 +24,14 @@ ID. So the deadline grows to 12 s while a queue stands. At first a request that 
 federation then refused 38 of 50,540 calls: they had been rerouted and were merely queued, or waited behind one slow domain while the
 origin's other paths were fast. Now any answer that took a second extends the deadline too. With a domain down and no queue, it stays 4 s.
 
+## One overloaded hub
+
+The minimum was the wrong signal when only the hub was overloaded. In one run (three leaders killed, a machine shared with other tests)
+the federation never recovered in 90 s: the paths around the hub kept the minimum low, so every origin kept 512 requests and repeated each
+every 300 ms, and clients that retried their 429s refilled the queue at once. At least 46,000 requests timed out. Retransmission now also
+backs off with the age of each exchange, a single very late answer counts as a sign of overload, and the limit stays on until nothing has
+been shed for 2 s.
+
 ## A wrong step
 
 Raising the interval of the periodic check from 50 to 100 ms, to save wake-ups, made some calls end after 6,069 ms. The simulation

@@ -10,7 +10,6 @@ import io.bwbroker.proto.Signal;
 
 /** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
 final class Completion extends Operation {
-    private static final long MAX_BACKOFF_MS = 1000;
 
     private final Coordinator coordinator;
     private final Reservation reservation;
@@ -84,8 +83,8 @@ final class Completion extends Operation {
 
     @Override
     void checkProgress(long nowMs) {
-        long backoffMs = Math.min((nowMs - startMs) / 4, MAX_BACKOFF_MS);
-        if (nowMs - lastSendMs >= Math.max(backoffMs, coordinator.getResendIntervalMs(nowMs))) {
+
+        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(startMs, nowMs)) {
             send();
         }
     }

@@ -90,8 +90,8 @@ public final class Coordinator implements OriginListener {
     }
 
     /** A session delivers every signal, and a new one has them repeated at once, so this timer is the last resort. */
-    long getResendIntervalMs(long nowMs) {
-        return holdLatency.getRetransmissionIntervalMs(MIN_RESEND_INTERVAL_MS, nowMs);
+    long getResendIntervalMs(long startMs, long nowMs) {
+        return holdLatency.getRetransmissionIntervalMs(MIN_RESEND_INTERVAL_MS, nowMs - startMs, nowMs);
     }
 
     void startNegotiation(Negotiation negotiation) {

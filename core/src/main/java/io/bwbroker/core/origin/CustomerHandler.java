@@ -115,7 +115,7 @@ public final class CustomerHandler {
     }
 
     private boolean shedIfOverloaded(Call<Reservation> call) {
-        boolean overloaded = coordinator.getShedder().isOverloaded(context.getNowMs());
+        boolean overloaded = coordinator.getShedder().shedsRequest(context.getNowMs());
         if (overloaded) {
             call.fail(Reply.Kind.OVERLOADED, "the origin has too many requests in progress");
         }

@@ -22,6 +22,8 @@ final class LoadShedder {
 
     private static final long SLOW_ANSWER_MS = 1000;
     private static final long SLOW_ANSWER_MEMORY_MS = 3000;
+    /** Longer than the Retry-After of a shed request. */
+    private static final long LIMIT_MEMORY_MS = 2000;
 
     private final int shedThreshold;
     private final RecentLatency latency;
@@ -30,6 +32,7 @@ final class LoadShedder {
 
     private int negotiationCount;
     private long slowUntilMs;
+    private long limitedUntilMs;
 
     LoadShedder(int shedThreshold, RecentLatency latency) {
         this.shedThreshold = shedThreshold;
@@ -63,22 +66,25 @@ final class LoadShedder {
         return nowMs < slowUntilMs;
     }
 
-    boolean isOverloaded(long nowMs) {
+    /**
+     * Returns whether to shed the next request. Once an overload has shown, the origin keeps at most half a second of work
+     * until it has shed nothing for a while. Otherwise the clients that retry would refill the queue at once.
+     */
+    boolean shedsRequest(long nowMs) {
         int count = unblockedNegotiations.size();
-        if (negotiationCount >= MAX_NEGOTIATIONS) {
+        boolean exceedsLimit = count >= Math.max(MIN_NEGOTIATIONS, latency.getRecentCount());
+        if (exceedsLimit && (nowMs < limitedUntilMs || showsOverload(count, nowMs))) {
+            limitedUntilMs = nowMs + LIMIT_MEMORY_MS;
             return true;
         }
-        if (count < MIN_NEGOTIATIONS) {
-            return false;
-        }
+        return negotiationCount >= MAX_NEGOTIATIONS;
+    }
+
+    private boolean showsOverload(int count, long nowMs) {
         long oldestAgeMs = nowMs - unblockedNegotiations.getFirst().getStartMs();
-        boolean standingQueue = oldestAgeMs >= MAX_QUEUE_DELAY_MS
-                && latency.getMinimumMs(nowMs) >= STANDING_QUEUE_MS
-                && count >= latency.getRecentCount();
-        boolean silent = count >= MIN_SILENT_NEGOTIATIONS
-                && Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS;
-        return standingQueue
-                || silent
-                || (count >= shedThreshold && oldestAgeMs >= SLOW_NEGOTIATION_MS && count >= latency.getRecentCount());
+        return (oldestAgeMs >= MAX_QUEUE_DELAY_MS && isAnsweringSlowly(nowMs))
+                || (count >= MIN_SILENT_NEGOTIATIONS
+                        && Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS)
+                || (count >= shedThreshold && oldestAgeMs >= SLOW_NEGOTIATION_MS);
     }
 }

@@ -31,7 +31,7 @@ final class Quote extends Negotiation {
 
     @Override
     void resendIfSilent(long nowMs) {
-        if (attempt != null && nowMs - lastSendMs >= coordinator.getResendIntervalMs(nowMs)) {
+        if (attempt != null && nowMs - lastSendMs >= coordinator.getResendIntervalMs(getStartMs(), nowMs)) {
             send(attempt);
         }
     }

@@ -53,7 +53,7 @@ final class Setup extends Negotiation {
 
     @Override
     void resendIfSilent(long nowMs) {
-        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(nowMs)) {
+        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(holdAttempt == null ? nowMs : holdStartMs, nowMs)) {
             if (holdAttempt != null) {
                 send(holdAttempt, Signal.Type.HOLD);
             }

@@ -136,6 +136,14 @@ public final class Participant implements NeighbourListener {
     @Override
     public void onNeighbourDisconnected(String domainId) {
         sender.markDisconnected(domainId);
+        // Tells the origins as soon as the neighbour counts as down, rather than at their next retransmission.
+        context.scheduler().schedule(SignalSender.FAILOVER_GRACE_MS, () -> {
+            for (Participation participation : participations.values()) {
+                if (participation.isHolding() && domainId.equals(participation.local.getDownstreamDomain())) {
+                    sender.reportIfUnreachable(participation.local);
+                }
+            }
+        });
     }
 
     private void dispatch(LocalAttempt local, Signal signal) {
@@ -189,7 +197,7 @@ public final class Participant implements NeighbourListener {
 
     private boolean checkStalledAttempts() {
         long nowMs = context.getNowMs();
-        long inquiryIntervalMs = holdLifetime.getRetransmissionIntervalMs(MIN_INQUIRY_INTERVAL_MS, nowMs);
+
         for (var iterator = participations.values().iterator(); iterator.hasNext(); ) {
             Participation participation = iterator.next();
             long idleMs = nowMs - participation.lastActivityMs;
@@ -197,7 +205,10 @@ public final class Participant implements NeighbourListener {
                 if (idleMs >= COMMIT_RETENTION_MS) {
                     iterator.remove();
                 }
-            } else if (!participation.local.isOrigin() && idleMs >= inquiryIntervalMs) {
+            } else if (!participation.local.isOrigin()
+                    && idleMs
+                            >= holdLifetime.getRetransmissionIntervalMs(
+                                    MIN_INQUIRY_INTERVAL_MS, nowMs - participation.startMs, nowMs)) {
                 reportStallOnce(participation, nowMs - participation.startMs);
                 sendInquiry(participation);
             }

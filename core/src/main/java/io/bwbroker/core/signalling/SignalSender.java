@@ -12,7 +12,7 @@ import java.util.Set;
 /** Sends signals along the path of an attempt, and knows which neighbours are down. */
 final class SignalSender {
     /** A neighbour without a session is presumed to be electing a leader for this long. */
-    private static final long FAILOVER_GRACE_MS = 300;
+    static final long FAILOVER_GRACE_MS = 300;
 
     private final LeaderContext context;
     private final OriginListener origin;

@@ -44,8 +44,11 @@ public final class RecentLatency {
         return 2 * Math.max(sampleCount, previousSampleCount);
     }
 
-    public long getRetransmissionIntervalMs(long minimumIntervalMs, long nowMs) {
+    /** The interval also grows with {@code ageMs}, the age of the exchange, because a queue may stand on its path only. */
+    public long getRetransmissionIntervalMs(long minimumIntervalMs, long ageMs, long nowMs) {
         return Math.clamp(
-                RETRANSMISSION_FACTOR * getMinimumMs(nowMs), minimumIntervalMs, MAX_RETRANSMISSION_INTERVAL_MS);
+                Math.max(RETRANSMISSION_FACTOR * getMinimumMs(nowMs), ageMs / 2),
+                minimumIntervalMs,
+                MAX_RETRANSMISSION_INTERVAL_MS);
     }
 }
