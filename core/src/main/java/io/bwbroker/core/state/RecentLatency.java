@@ -1,18 +1,19 @@
 package io.bwbroker.core.state;
 
 /**
- * The fastest of the recent exchanges, and their rate. Loss or one slow neighbour delays only some exchanges, so a high
+ * The extremes of the recent latencies, and their rate. Loss or one slow neighbour delays only some exchanges, so a high
  * minimum means a standing queue. Retransmitting into that queue would only lengthen it.
  */
 public final class RecentLatency {
     private static final long WINDOW_MS = 250;
     private static final long MAX_RETRANSMISSION_INTERVAL_MS = 2000;
-    /** Exchanges over a long path take several times as long as the fastest. */
-    private static final int RETRANSMISSION_FACTOR = 5;
+    private static final int RETRANSMISSION_FACTOR = 3;
 
     private long windowStartMs;
     private long minimumMs;
     private long previousMinimumMs;
+    private long maximumMs;
+    private long previousMaximumMs;
     private int sampleCount;
     private int previousSampleCount;
     private long lastSampleMs;
@@ -22,10 +23,13 @@ public final class RecentLatency {
             boolean adjacent = nowMs - windowStartMs < 2 * WINDOW_MS;
             previousMinimumMs = adjacent ? minimumMs : nowMs - startMs;
             previousSampleCount = adjacent ? sampleCount : 0;
+            previousMaximumMs = adjacent ? maximumMs : 0;
+            maximumMs = 0;
             windowStartMs = nowMs;
             sampleCount = 0;
         }
         minimumMs = sampleCount++ == 0 ? nowMs - startMs : Math.min(minimumMs, nowMs - startMs);
+        maximumMs = Math.max(maximumMs, nowMs - startMs);
         lastSampleMs = nowMs;
     }
 
@@ -44,10 +48,12 @@ public final class RecentLatency {
         return 2 * Math.max(sampleCount, previousSampleCount);
     }
 
-    /** The interval also grows with {@code ageMs}, the age of the exchange, because a queue may stand on its path only. */
+    /** Exceeds the slowest recent exchange, because a queue may stand on one path only, and grows with {@code ageMs}. */
     public long getRetransmissionIntervalMs(long minimumIntervalMs, long ageMs, long nowMs) {
+        long slowestMs =
+                getSilenceMs(nowMs) > MAX_RETRANSMISSION_INTERVAL_MS ? 0 : Math.max(maximumMs, previousMaximumMs);
         return Math.clamp(
-                Math.max(RETRANSMISSION_FACTOR * getMinimumMs(nowMs), ageMs / 2),
+                Math.max(RETRANSMISSION_FACTOR * slowestMs, ageMs / 2),
                 minimumIntervalMs,
                 MAX_RETRANSMISSION_INTERVAL_MS);
     }

@@ -32,6 +32,7 @@ public final class ConnectionSet {
         void reportFatalError(Throwable error);
     }
 
+    private final RetryDelay retryDelay = new RetryDelay();
     private final EventLoop eventLoop;
     private final ApiLimits limits;
     private final Handler handler;
@@ -156,5 +157,10 @@ public final class ConnectionSet {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             connection.exceptionCaught(context, cause);
         }
+    }
+
+    /** Returns the seconds after which the client of a shed request should retry. */
+    int countShedRequest() {
+        return retryDelay.countShedRequest(getTimeMs());
     }
 }

@@ -224,7 +224,12 @@ public abstract class Exchange {
         if (leaderUrl != null) {
             addHeader(LEADER_HEADER, leaderUrl);
         }
-        if (status == 429 || status == 503) {
+        if (status == 429) {
+            addHeader(
+                    HttpHeaderNames.RETRY_AFTER,
+                    AsciiString.of(
+                            Integer.toString(connection.getConnectionSet().countShedRequest())));
+        } else if (status == 503) {
             addHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         } else if (status == 401) {
             addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
