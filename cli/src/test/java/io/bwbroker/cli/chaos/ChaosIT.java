@@ -9,6 +9,14 @@ import com.sun.management.OperatingSystemMXBean;
 import io.bwbroker.cli.cluster.CommandResult;
 import io.bwbroker.client.Json;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +28,8 @@ class ChaosIT {
     private static final String PRESET = CORE_COUNT >= 8 ? "medium" : "small";
     private static final int FULL_SCALE_CORE_COUNT = 32;
     private static final long FULL_SCALE_MEMORY_BYTES = 48L << 30;
+
+    private static final double MAX_STOLEN_CPU_SHARE = 0.02;
 
     static Stream<String> listScenarios() {
         return Scenario.ALL.stream().map(Scenario::name).filter(name -> !name.equals("last-capacity"));
@@ -45,6 +55,11 @@ class ChaosIT {
                 CORE_COUNT >= FULL_SCALE_CORE_COUNT && memoryBytes >= FULL_SCALE_MEMORY_BYTES,
                 "the full federation under load needs 32 cores and 48 GiB");
 
+        double stolenShare = measureStolenCpuShare();
+        assumeTrue(
+                stolenShare <= MAX_STOLEN_CPU_SHARE,
+                "the host of this virtual machine takes stolenShare=" + stolenShare + " of its cores");
+
         assertPasses("leader-kill", "jelvane", "");
     }
 
@@ -54,6 +69,34 @@ class ChaosIT {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.stderr()).contains("unknown scenario no-such-fault").doesNotContain("running");
+    }
+
+    /** Keeps every core busy for 10 s without the product, and returns the share of that time that Linux counts as stolen. */
+    private static double measureStolenCpuShare() throws Exception {
+        long[] before = readCpuTicks();
+        long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        try (ExecutorService executor = Executors.newFixedThreadPool(CORE_COUNT)) {
+            for (int i = 0; i < CORE_COUNT; i++) {
+                executor.execute(() -> {
+                    while (System.nanoTime() - endNanos < 0) {
+                        ThreadLocalRandom.current().nextLong();
+                    }
+                });
+            }
+        }
+        long[] after = readCpuTicks();
+        return (double) (after[7] - before[7])
+                / (Arrays.stream(after).sum() - Arrays.stream(before).sum());
+    }
+
+    /** Returns the first eight counters of /proc/stat, of which the last is the stolen time. */
+    private static long[] readCpuTicks() throws Exception {
+        return Pattern.compile(" +")
+                .splitAsStream(Files.readAllLines(Path.of("/proc/stat")).getFirst())
+                .skip(1)
+                .limit(8)
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     private static void assertPasses(String scenario, String preset, String nodeOptions) throws Exception {
