@@ -30,7 +30,12 @@ The minimum was the wrong signal when only the hub was overloaded. In one run (t
 the federation never recovered in 90 s: the paths around the hub kept the minimum low, so every origin kept 512 requests and repeated each
 every 300 ms, and clients that retried their 429s refilled the queue at once. At least 46,000 requests timed out. Retransmission now also
 backs off with the age of each exchange, a single very late answer counts as a sign of overload, and the limit stays on until nothing has
-been shed for 2 s.
+been shed for 2 s. That was not enough: a test with one slow neighbour still spent 70% of its capacity on repeated signals, and the full
+federation collapsed again. The interval is now three times the *slowest* recent exchange, and that test reaches 99%. `Retry-After` also grows from 1 to 5 s
+with the rate of shedding, because answering the retries alone came to take most of the CPU.
+
+Two more collapses happened on that machine, one while its host took 27% of the CPU time. Then 3,000 calls/s are simply above its capacity,
+so the full-scale test now checks beforehand that the machine really has its cores.
 
 ## A wrong step
 

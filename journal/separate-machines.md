@@ -98,3 +98,9 @@ No single item is large, and four threads each exceed the 10 µs budget by thems
 40,000/s, where the compaction thread saturates. 100,000/s needs shards with separate state threads and stores, or much
 faster cores. We did not shard: the busiest domain of `jelvane` carries 60% of the setups, which is 1,800/s at kickoff and
 18,000/s at the federation's own goal of 30,000/s.
+
+## The full federation with delay
+
+Commit `1af8f8d`, one run each; docs/performance.md has the figures. The first attempt to lose a machine destroyed it through the
+hypervisor and showed no election and no delay at all. Either the machine led no domain or it outlived the burst, so that run proves
+nothing. The second cut two other machines off from the network in the middle of a burst.
