@@ -18,5 +18,6 @@ third of the requests with `timeout` or `unreachable`. These first runs shared t
 Real reservations would warm everything, but they would stay in the ledgers forever. A throwaway cluster of real nodes inside each
 process would cost an estimated 3 s of CPU per node.
 
-The warm-up makes `cluster up` slower, which trades one goal (20 s to start) against another (250 ms for the first burst). We chose the
+With all of this the first burst is confirmed whole, at a p99 of about 1.5 s, which misses the goal. The warm-up makes `cluster up` slower,
+which trades one goal (20 s to start) against another (250 ms for the first burst). We chose the
 burst, because its failure refuses requests. docs/performance.md has the current figures for both.

@@ -41,3 +41,9 @@ so the full-scale test now checks beforehand that the machine really has its cor
 
 Raising the interval of the periodic check from 50 to 100 ms, to save wake-ups, made some calls end after 6,069 ms. The simulation
 requires 6 s and failed on 65 seeds. The last timeout was shortened by 100 ms.
+
+## Gain
+
+At 12,000 setups/s on the full federation, alternating runs, before and after the lasting limit and the back-off by age: 181 to 6,925
+timeouts became none, and goodput rose from 3,630 to 5,382/s to 5,063 to 6,394/s. The last two changes, the slowest exchange and
+`Retry-After`, came after that benchmark.
