@@ -35,7 +35,7 @@ federation collapsed again. The interval is now three times the *slowest* recent
 with the rate of shedding, because answering the retries alone came to take most of the CPU.
 
 Two more collapses happened on that machine, one while its host took 27% of the CPU time. Then 3,000 calls/s are simply above its capacity,
-so the full-scale test now checks beforehand that the machine really has its cores.
+so the full-scale test now checks beforehand that at most 5% is stolen. After these changes it passed both of two runs, with about 1% stolen.
 
 ## A wrong step
 

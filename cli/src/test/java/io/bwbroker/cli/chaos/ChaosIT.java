@@ -29,7 +29,10 @@ class ChaosIT {
     private static final int FULL_SCALE_CORE_COUNT = 32;
     private static final long FULL_SCALE_MEMORY_BYTES = 48L << 30;
 
-    private static final double MAX_STOLEN_CPU_SHARE = 0.02;
+    /** Benchmarks have sustained the kickoff rate with about this share stolen, and no run has with 27%. */
+    private static final double MAX_STOLEN_CPU_SHARE = 0.05;
+
+    private static final Path CPU_COUNTERS = Path.of("/proc/stat");
 
     static Stream<String> listScenarios() {
         return Scenario.ALL.stream().map(Scenario::name).filter(name -> !name.equals("last-capacity"));
@@ -55,10 +58,11 @@ class ChaosIT {
                 CORE_COUNT >= FULL_SCALE_CORE_COUNT && memoryBytes >= FULL_SCALE_MEMORY_BYTES,
                 "the full federation under load needs 32 cores and 48 GiB");
 
-        double stolenShare = measureStolenCpuShare();
+        double stolenShare = Files.exists(CPU_COUNTERS) ? measureStolenCpuShare() : 0;
+        System.out.println("full-scale stolenShare=" + stolenShare);
         assumeTrue(
                 stolenShare <= MAX_STOLEN_CPU_SHARE,
-                "the host of this virtual machine takes stolenShare=" + stolenShare + " of its cores");
+                "stolenShare=" + stolenShare + " exceeds MAX_STOLEN_CPU_SHARE=" + MAX_STOLEN_CPU_SHARE);
 
         assertPasses("leader-kill", "jelvane", "");
     }
@@ -92,7 +96,7 @@ class ChaosIT {
     /** Returns the first eight counters of /proc/stat, of which the last is the stolen time. */
     private static long[] readCpuTicks() throws Exception {
         return Pattern.compile(" +")
-                .splitAsStream(Files.readAllLines(Path.of("/proc/stat")).getFirst())
+                .splitAsStream(Files.readAllLines(CPU_COUNTERS).getFirst())
                 .skip(1)
                 .limit(8)
                 .mapToLong(Long::parseLong)
