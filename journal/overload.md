@@ -37,6 +37,9 @@ with the rate of shedding, because answering the retries alone came to take most
 Two more collapses happened on that machine, one while its host took 27% of the CPU time. Then 3,000 calls/s are simply above its capacity,
 so the full-scale test now checks beforehand that at most 5% is stolen. After these changes it passed both of two runs, with about 1% stolen.
 
+The longer intervals had a cost under signal loss: in `charge-drift`, holds took 5.7 s to clear instead of 1.3 s. So inquiries stay at most
+800 ms apart unless a queue stands.
+
 ## A wrong step
 
 Raising the interval of the periodic check from 50 to 100 ms, to save wake-ups, made some calls end after 6,069 ms. The simulation

@@ -23,6 +23,8 @@ import java.util.Objects;
  */
 public final class Participant implements NeighbourListener {
     private static final long MIN_INQUIRY_INTERVAL_MS = 400;
+    private static final long MAX_UNQUEUED_INQUIRY_INTERVAL_MS = 800;
+    private static final long QUEUED_HOLD_LIFETIME_MS = 100;
 
     /** After this long, a commit that was not acknowledged is left to the origin's retransmission. */
     private static final long COMMIT_RETENTION_MS = 10_000;
@@ -205,10 +207,7 @@ public final class Participant implements NeighbourListener {
                 if (idleMs >= COMMIT_RETENTION_MS) {
                     iterator.remove();
                 }
-            } else if (!participation.local.isOrigin()
-                    && idleMs
-                            >= holdLifetime.getRetransmissionIntervalMs(
-                                    MIN_INQUIRY_INTERVAL_MS, nowMs - participation.startMs, nowMs)) {
+            } else if (!participation.local.isOrigin() && idleMs >= getInquiryIntervalMs(participation, nowMs)) {
                 reportStallOnce(participation, nowMs - participation.startMs);
                 sendInquiry(participation);
             }
@@ -226,6 +225,15 @@ public final class Participant implements NeighbourListener {
                             local.getReservationId(),
                             "no decision from " + local.getUpstreamDomain() + " for " + ageMs + " ms");
         }
+    }
+
+    /** Lost signals make exchanges slow too, so only a standing queue may leave a hold few inquiries within 10 s. */
+    private long getInquiryIntervalMs(Participation participation, long nowMs) {
+        long intervalMs =
+                holdLifetime.getRetransmissionIntervalMs(MIN_INQUIRY_INTERVAL_MS, nowMs - participation.startMs, nowMs);
+        return holdLifetime.getMinimumMs(nowMs) >= QUEUED_HOLD_LIFETIME_MS
+                ? intervalMs
+                : Math.min(intervalMs, MAX_UNQUEUED_INQUIRY_INTERVAL_MS);
     }
 
     private void sendInquiry(Participation participation) {
