@@ -20,7 +20,7 @@ Kickoff p99 in ms on the full federation, three alternating runs each. Compare w
 Two of the three runs without a pause met a busy host. The pair of runs on a quiet host gave 104 against 63 and 67.
 
 A round is slow exactly when the disk or the processors are contended, so its duration is a usable signal, and it needs no knowledge of
-the machine. The first millisecond does not count, so a group with fast rounds does not pause at all. A group whose members are 5 ms or
+the machine. The first 2.5 ms do not count, so a group with fast rounds does not pause at all. A group whose members are 6 ms or
 more apart pauses the full 10 ms for nothing; set `bwbroker.pacingPercent=0` there. That cost was not measured. Other factors and limits
 were not searched either.
 
@@ -30,3 +30,6 @@ The first rule counted the 25 ms that a paused follower delays one commit as a s
 replication test caught it. A sample may now exceed the average by only half. That change shifted the timing of the starvation test,
 which then showed an election in a group of two: the timeout factor had decayed between two long stalls. Long stalls now weigh more once a
 member lags.
+
+The benchmarked rule paused twice the round time beyond 1 ms. That still slowed healthy groups enough to fail the same replication test in
+some JVMs, so it is now three times the excess over 2.5 ms. The pause is about the same from a 5 ms round on; the kickoff was not measured again.

@@ -9,7 +9,7 @@ final class EntryProposer {
     /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
     private static final long TRANSFER_TIMEOUT_MS = 200;
 
-    private static final double UNCONTENDED_ROUND_MS = 1;
+    private static final double UNCONTENDED_ROUND_MS = 2.5;
 
     private final ReplicaOptions options;
     private final ReplicaClock clock;

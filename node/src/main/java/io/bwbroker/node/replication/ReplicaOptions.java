@@ -11,7 +11,7 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum time between two proposed entries
- * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond 1 ms
+ * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond 2.5 ms
  * @param maxPacingPauseMs the limit of that pause
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
@@ -71,7 +71,7 @@ public record ReplicaOptions(
                 readBoolean(properties, "electOnDisconnect", true),
                 readInteger(properties, "maxInFlightEntries", 1),
                 readInteger(properties, "minEntryIntervalMs", 0),
-                readInteger(properties, "pacingPercent", 200),
+                readInteger(properties, "pacingPercent", 300),
                 readInteger(properties, "maxPacingPauseMs", 10),
                 readInteger(properties, "deferredEntryDelayMs", 50),
                 readInteger(properties, "lazyReplicationIntervalMs", heartbeatIntervalMs),
