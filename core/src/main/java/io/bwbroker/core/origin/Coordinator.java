@@ -48,9 +48,7 @@ public final class Coordinator implements OriginListener {
         this.shedder = new LoadShedder(context.options().shedThreshold(), holdLatency);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
         this.participant = new Participant(context, this);
-        context.scheduler()
-                .enqueue(
-                        () -> List.copyOf(context.state().getOpenReservations()).forEach(this::resume));
+        context.scheduler().enqueue(this::resumeOpenReservations);
     }
 
     public Participant getParticipant() {
@@ -101,7 +99,10 @@ public final class Coordinator implements OriginListener {
     }
 
     /** Appends the decision for {@code setup} and hands its calls to the commit phase. */
-    void decide(Setup setup, LocalAttempt local, List<Offer> offers, Reservation committing) {
+    void decide(Operation setup, LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
+        Reservation committing = accepted.setPhase(Reservation.Phase.COMMITTING)
+                .setAttempt(local.key())
+                .build();
         removeOperation(setup);
         Completion completion = new Completion(this, setup.reservationKey, committing, local, false);
         setup.moveListenersTo(completion);
@@ -120,6 +121,34 @@ public final class Coordinator implements OriginListener {
         addOperation(completion);
         completion.send();
         return completion;
+    }
+
+    /** Negotiates an inherited request that has no attempt, with a new deadline, for the calls of {@code predecessor}. */
+    void restartSetup(ByteString key, Reservation reservation, @Nullable Operation predecessor) {
+        RouteSearch search;
+        try {
+            search = new RequestResolver(context).createRouteSearch(reservation);
+        } catch (InvalidInputException e) {
+            // The directory has changed since the request was accepted.
+            Reservation refused = reservation.toBuilder()
+                    .setPhase(Reservation.Phase.REFUSED)
+                    .addHops(Hop.newBuilder().setDomain(context.domainId()))
+                    .setRefusal(Refusal.newBuilder()
+                            .setReason(Refusal.Reason.NO_ROUTE)
+                            .setDomain(context.domainId())
+                            .setDetail(String.valueOf(e.getMessage())))
+                    .build();
+            PendingEntry entry = appendRefusal(refused, true);
+            if (predecessor != null) {
+                entry.afterCommit(() -> predecessor.notifyListeners(refused));
+            }
+            return;
+        }
+        Setup setup = new Setup(this, key, reservation, search);
+        if (predecessor != null) {
+            predecessor.moveListenersTo(setup);
+        }
+        startNegotiation(setup);
     }
 
     /** {@code byOrigin} adds the origin's own decision record. */
@@ -177,27 +206,26 @@ public final class Coordinator implements OriginListener {
         progressCheck.ensureScheduled();
     }
 
-    private void resume(Reservation reservation) {
-        ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
-        if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
-            startCompletion(key, reservation, true);
-            return;
+    private void resumeOpenReservations() {
+        Map<ByteString, LocalAttempt> attemptsByReservation = new HashMap<>();
+        for (LocalAttempt local : participant.listOwnAttempts()) {
+            attemptsByReservation.put(
+                    StoreKeys.createReservationKey(
+                            local.attempt().getCustomer(), local.attempt().getRequestId()),
+                    local);
         }
-        try {
-            startNegotiation(
-                    new Setup(this, key, reservation, new RequestResolver(context).createRouteSearch(reservation)));
-        } catch (InvalidInputException e) {
-            // The directory has changed since the request was accepted.
-            appendRefusal(
-                    reservation.toBuilder()
-                            .setPhase(Reservation.Phase.REFUSED)
-                            .addHops(Hop.newBuilder().setDomain(context.domainId()))
-                            .setRefusal(Refusal.newBuilder()
-                                    .setReason(Refusal.Reason.NO_ROUTE)
-                                    .setDomain(context.domainId())
-                                    .setDetail(String.valueOf(e.getMessage())))
-                            .build(),
-                    true);
+        for (Reservation reservation : List.copyOf(context.state().getOpenReservations())) {
+            ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+            LocalAttempt inherited = attemptsByReservation.get(key);
+            if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
+                startCompletion(key, reservation, true);
+            } else if (inherited == null) {
+                restartSetup(key, reservation, null);
+            } else {
+                Recovery recovery = new Recovery(this, key, reservation, inherited);
+                addOperation(recovery);
+                recovery.send();
+            }
         }
     }
 

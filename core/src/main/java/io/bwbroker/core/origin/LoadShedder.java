@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.state.RecentLatency;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 
 /**
  * Decides whether an origin takes a new request. It keeps the queue short enough that every request it takes is decided
@@ -22,13 +22,13 @@ final class LoadShedder {
 
     private static final long SLOW_ANSWER_MS = 1000;
     private static final long SLOW_ANSWER_MEMORY_MS = 3000;
-    /** Longer than the Retry-After of a shed request. */
+    /** Longer than the shortest Retry-After. A longer memory would throttle a burst that follows an overload. */
     private static final long LIMIT_MEMORY_MS = 2000;
 
     private final int shedThreshold;
     private final RecentLatency latency;
-    /** Oldest first. One that has met an unreachable domain is slow without being a sign of overload. */
-    private final LinkedHashSet<Negotiation> unblockedNegotiations = new LinkedHashSet<>();
+    /** Since when each is unblocked, oldest first. Waiting for an unreachable domain is no sign of overload. */
+    private final LinkedHashMap<Negotiation, Long> unblockedNegotiations = new LinkedHashMap<>();
 
     private int negotiationCount;
     private long slowUntilMs;
@@ -41,7 +41,11 @@ final class LoadShedder {
 
     void add(Negotiation negotiation) {
         negotiationCount++;
-        unblockedNegotiations.add(negotiation);
+        markUnblocked(negotiation, negotiation.getStartMs());
+    }
+
+    void markUnblocked(Negotiation negotiation, long nowMs) {
+        unblockedNegotiations.putIfAbsent(negotiation, nowMs);
     }
 
     void markBlocked(Negotiation negotiation) {
@@ -81,7 +85,7 @@ final class LoadShedder {
     }
 
     private boolean showsOverload(int count, long nowMs) {
-        long oldestAgeMs = nowMs - unblockedNegotiations.getFirst().getStartMs();
+        long oldestAgeMs = nowMs - unblockedNegotiations.firstEntry().getValue();
         return (oldestAgeMs >= MAX_QUEUE_DELAY_MS && isAnsweringSlowly(nowMs))
                 || (count >= MIN_SILENT_NEGOTIATIONS
                         && Math.min(oldestAgeMs, latency.getSilenceMs(nowMs)) >= MAX_SILENCE_MS)

@@ -135,12 +135,11 @@ abstract class Negotiation extends Operation {
 
     /** Returns the reservation with its path and prices, or null if they exceed the limit and it was dealt with. */
     final Reservation.@Nullable Builder acceptOffers(List<Offer> offers) {
-        long totalMicros = Billing.sumPrices(offers);
-        ReservationRequest request = reservation.getRequest();
-        if (request.hasMaxPriceMicros() && totalMicros > request.getMaxPriceMicros()) {
+        if (!Offers.isWithinPriceLimit(reservation, offers)) {
             Refusal refusal = createRefusal(
                     Refusal.Reason.PRICE,
-                    "total_micros=" + totalMicros + " exceeds max_price_micros=" + request.getMaxPriceMicros());
+                    "total_micros=" + Billing.sumPrices(offers) + " exceeds max_price_micros="
+                            + reservation.getRequest().getMaxPriceMicros());
             String dearestDomain = route.getTransitDomains().stream()
                     .max(Comparator.comparingLong(domain ->
                             offers.get(route.domains().indexOf(domain)).getPriceMicros()))
@@ -152,14 +151,7 @@ abstract class Negotiation extends Operation {
             }
             return null;
         }
-        Reservation.Builder accepted = createOutcome().setTotalMicros(totalMicros);
-        for (int i = 0; i < offers.size(); i++) {
-            accepted.addHops(Hop.newBuilder()
-                    .setDomain(route.domains().get(i))
-                    .setAdmitted(true)
-                    .setChargeMicros(offers.get(i).getPriceMicros()));
-        }
-        return accepted;
+        return Offers.addPrices(createOutcome(), route.domains(), offers);
     }
 
     /** Runs {@code action} after {@code delayMs}, in place of any earlier timer. */

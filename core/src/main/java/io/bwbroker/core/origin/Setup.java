@@ -108,13 +108,7 @@ final class Setup extends Negotiation {
         if (accepted != null) {
             cancelTimer();
             forgetProbe();
-            coordinator.decide(
-                    this,
-                    decided,
-                    offers,
-                    accepted.setPhase(Reservation.Phase.COMMITTING)
-                            .setAttempt(decided.key())
-                            .build());
+            coordinator.decide(this, decided, offers, accepted);
         }
     }
 
@@ -149,6 +143,7 @@ final class Setup extends Negotiation {
     private void startHold() {
         forgetProbe();
         holdStartMs = context.getNowMs();
+        coordinator.getShedder().markUnblocked(this, holdStartMs);
         holdAttempt = createAttempt();
         send(holdAttempt, Signal.Type.HOLD);
     }

@@ -67,8 +67,8 @@ record CommitHandler(
         Signal.Builder commit = createSignal(Signal.Type.COMMIT, local)
                 .addAllOffers(Objects.requireNonNull(participation.downstreamOffers));
         if (local.isOrigin()) {
-            // The origin's record is the decision only once it is committed.
-            participation.entry.afterCommit(() -> sender.sendDownstream(local, commit));
+            // Rule 8: once every hold is committed, a later leader of the origin reaches the same decision.
+            participation.holdEntry.afterCommit(() -> sender.sendDownstream(local, commit));
         } else {
             sender.sendDownstream(local, commit);
         }

@@ -39,12 +39,13 @@ final class HoldHandler {
             LeaderContext context,
             Map<ByteString, Participation> participations,
             SignalSender sender,
-            OfferSigner signer) {
+            OfferSigner signer,
+            RefusalRecorder refusals) {
         this.context = context;
         this.participations = participations;
         this.sender = sender;
         this.signer = signer;
-        this.refusals = new RefusalRecorder(context, sender);
+        this.refusals = refusals;
     }
 
     static boolean isOverloaded(LeaderContext context) {
@@ -74,23 +75,28 @@ final class HoldHandler {
         if (participation.local.isLast()) {
             onHeld(participation.local, List.of());
         } else {
-            sender.sendDownstream(participation.local, createSignal(Signal.Type.HOLD, participation.local));
+            Signal.Type type = participation.recovering ? Signal.Type.RECOVER : Signal.Type.HOLD;
+            sender.sendDownstream(participation.local, createSignal(type, participation.local));
         }
     }
 
     void onHeld(LocalAttempt local, List<Offer> downstreamOffers) {
         afterHoldIsCommitted(local, participation -> {
             participation.revocable = false;
-            Offer offer = participation.hold.getOffer().toBuilder()
-                    .setMac(signer.computeMac(participation.hold, downstreamOffers))
-                    .build();
-            sender.sendUpstream(
-                    local,
-                    createSignal(Signal.Type.HELD, local)
-                            .addOffers(offer)
-                            .addAllOffers(downstreamOffers)
-                            .build());
+            sendHeld(local, participation.hold, downstreamOffers);
         });
+    }
+
+    void sendHeld(LocalAttempt local, Hold hold, List<Offer> downstreamOffers) {
+        Offer offer = hold.getOffer().toBuilder()
+                .setMac(signer.computeMac(hold, downstreamOffers))
+                .build();
+        sender.sendUpstream(
+                local,
+                createSignal(Signal.Type.HELD, local)
+                        .addOffers(offer)
+                        .addAllOffers(downstreamOffers)
+                        .build());
     }
 
     /** Rule 1: the hold stays until the origin aborts. */
@@ -100,15 +106,32 @@ final class HoldHandler {
 
     /** Rule 3: relayed even without a hold, which a failover may have lost here but not downstream. */
     void onAbort(LocalAttempt local) {
-        queue.remove(local);
         Participation participation = participations.get(local.key());
-        if (participation != null && participation.isHolding()) {
-            dropHold(participation);
-        } else if (participation != null || isCommitted(local)) {
+        if (participation != null ? !participation.isHolding() : isCommitted(local)) {
             context.environment().logEvent("signal_rejected", local.getReservationId(), "ABORT of a committed attempt");
             return;
         }
-        sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local));
+        withdraw(local);
+        sendAbort(local);
+    }
+
+    /** Rule 8: the origin waits until its abort is committed, because a later leader would otherwise recover the attempt. */
+    void sendAbort(LocalAttempt local) {
+        Signal.Builder abort = createSignal(Signal.Type.ABORT, local);
+        if (local.isOrigin()) {
+            context.log().afterAppendedRecords(() -> sender.sendDownstream(local, abort));
+        } else {
+            sender.sendDownstream(local, abort);
+        }
+    }
+
+    /** Drops the hold or the queued HOLD of an attempt that is not committed. */
+    void withdraw(LocalAttempt local) {
+        queue.remove(local);
+        Participation participation = participations.get(local.key());
+        if (participation != null) {
+            dropHold(participation);
+        }
     }
 
     /** Has the queued HOLDs decided again, once, after the current handler. */
@@ -160,7 +183,8 @@ final class HoldHandler {
                 .setBillingTimeS(local.attempt().getArrivalMs() / 1000)
                 .build();
         PendingEntry entry = context.log().append(LogRecord.newBuilder().setHold(hold));
-        if (!local.isOrigin()) {
+        // The decision of a path of one domain follows at once, in the same entry.
+        if (local.attempt().getDomainsCount() > 1) {
             entry.markAwaited();
         }
         Participation participation = new Participation(local, hold, entry, context.getNowMs());
@@ -170,7 +194,7 @@ final class HoldHandler {
     }
 
     /**
-     * Rule 3: a vote needs this domain's own committed hold. The origin does not wait, because its decision follows its
+     * Rule 3: a vote needs this domain's own committed hold. The origin does not wait here, because its decision follows its
      * hold in the same log.
      */
     private void afterHoldIsCommitted(LocalAttempt local, Consumer<Participation> action) {

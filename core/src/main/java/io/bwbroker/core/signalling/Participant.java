@@ -40,18 +40,21 @@ public final class Participant implements NeighbourListener {
     private final HoldHandler holds;
     private final CommitHandler commits;
     private final ProbeHandler probes;
+    private final RecoveryHandler recoveries;
     private final Scheduler.PeriodicCheck stallCheck;
     /** The time from a hold to its COMMIT. */
     private final RecentLatency holdLifetime = new RecentLatency();
 
     private int pendingPrefetchCount;
 
-    /** Takes over the holds in the state. Those that an earlier leader of this origin placed can no longer be decided. */
+    /** Takes over the holds in the state. */
     public Participant(LeaderContext context, OriginListener origin) {
         this.context = context;
         OfferSigner signer = new OfferSigner(context.state().getHeader());
         sender = new SignalSender(context, origin);
-        holds = new HoldHandler(context, participations, sender, signer);
+        RefusalRecorder refusals = new RefusalRecorder(context, sender);
+        holds = new HoldHandler(context, participations, sender, signer, refusals);
+        recoveries = new RecoveryHandler(context, participations, sender, holds, refusals);
         commits = new CommitHandler(context, participations, sender, signer);
         probes = new ProbeHandler(context, sender);
         stallCheck = context.scheduler().createPeriodicCheck(this::checkStalledAttempts);
@@ -59,14 +62,19 @@ public final class Participant implements NeighbourListener {
             LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), context.domainId());
             participations.put(
                     local.key(), new Participation(local, hold, context.log().getOpenEntry(), context.getNowMs()));
-            if (local.isOrigin()) {
-                holds.onAbort(local);
-            }
         }
         stallCheck.ensureScheduled();
     }
 
-    /** Starts or repeats a {@code HOLD}, {@code PROBE} or {@code QUOTE} of the origin, or ends it with {@code ABORT}. */
+    /** Returns the undecided attempts that originate here. */
+    public List<LocalAttempt> listOwnAttempts() {
+        return participations.values().stream()
+                .filter(participation -> participation.local.isOrigin() && participation.isHolding())
+                .map(participation -> participation.local)
+                .toList();
+    }
+
+    /** Starts or repeats a {@code HOLD}, {@code RECOVER}, {@code PROBE} or {@code QUOTE}, or ends it with {@code ABORT}. */
     public void sendFromOrigin(LocalAttempt local, Signal.Type type) {
         dispatch(local, SignalSender.createSignal(type, local).build());
     }
@@ -151,6 +159,7 @@ public final class Participant implements NeighbourListener {
     private void dispatch(LocalAttempt local, Signal signal) {
         switch (signal.getType()) {
             case HOLD -> holds.onHold(local);
+            case RECOVER -> recoveries.onRecover(local);
             case HELD -> holds.onHeld(local, signal.getOffersList());
             case REFUSED -> holds.onRefused(local, signal.getRefusal());
             case ABORT -> holds.onAbort(local);
@@ -193,7 +202,7 @@ public final class Participant implements NeighbourListener {
         if (!local.isOrigin()) {
             sender.sendUpstream(local, Signal.Type.INQUIRE);
         } else if (local.attempt().getTerm() <= context.term() && !participations.containsKey(local.key())) {
-            sender.sendDownstream(local, SignalSender.createSignal(Signal.Type.ABORT, local));
+            holds.sendAbort(local);
         }
     }
 
@@ -243,7 +252,7 @@ public final class Participant implements NeighbourListener {
 
     private static boolean needsSegment(Signal.Type type) {
         return switch (type) {
-            case HOLD, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED -> true;
+            case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED -> true;
             default -> false;
         };
     }

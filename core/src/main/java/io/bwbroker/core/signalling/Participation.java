@@ -12,6 +12,9 @@ final class Participation {
     final LocalAttempt local;
     final Hold hold;
 
+    /** Once it is committed, so is the hold. */
+    final PendingEntry holdEntry;
+
     /** The entry with this domain's latest record for the attempt. */
     PendingEntry entry;
 
@@ -21,6 +24,9 @@ final class Participation {
 
     /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */
     boolean revocable;
+
+    /** Whether a new leader of the origin waits for the votes, so that {@code RECOVER} takes the place of {@code HOLD}. */
+    boolean recovering;
 
     /** When the hold was placed or taken over. */
     final long startMs;
@@ -33,6 +39,7 @@ final class Participation {
     Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
         this.local = local;
         this.hold = hold;
+        this.holdEntry = entry;
         this.entry = entry;
         this.startMs = nowMs;
         this.lastActivityMs = nowMs;

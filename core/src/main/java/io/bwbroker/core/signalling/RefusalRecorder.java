@@ -22,15 +22,26 @@ record RefusalRecorder(LeaderContext context, SignalSender sender) {
     /** The attempt has no hold and no tombstone in this domain. */
     void refuse(LocalAttempt local, Refusal refusal, Signal.Type answerType) {
         DecisionRecord.Builder record = DecisionRecord.newBuilder()
-                .setAttempt(local.key())
-                .setRefusal(refusal)
                 .setDecision(context.createDecision(local.getReservationId(), local.getAttemptId(), refusal));
-        context.log()
-                .append(LogRecord.newBuilder().setDecision(record))
-                .afterCommit(() -> sender.sendUpstream(local, answerType, refusal));
+        appendTombstone(local, record, refusal, answerType);
         if (context.options().earlyCrankback()) {
             sender.sendUpstream(local, Signal.Type.BLOCKED, refusal);
         }
         context.environment().logEvent("refused", local.getReservationId(), refusal.getDetail());
+    }
+
+    /** As {@link #refuse}, but without a decision: the origin tries again, and the customer never sees this refusal. */
+    void fence(LocalAttempt local) {
+        Refusal refusal = local.createRefusal(Refusal.Reason.TIMEOUT, "the origin changed its leader before this vote")
+                .build();
+        appendTombstone(local, DecisionRecord.newBuilder(), refusal, Signal.Type.REFUSED);
+    }
+
+    private void appendTombstone(
+            LocalAttempt local, DecisionRecord.Builder record, Refusal refusal, Signal.Type answerType) {
+        context.log()
+                .append(LogRecord.newBuilder()
+                        .setDecision(record.setAttempt(local.key()).setRefusal(refusal)))
+                .afterCommit(() -> sender.sendUpstream(local, answerType, refusal));
     }
 }

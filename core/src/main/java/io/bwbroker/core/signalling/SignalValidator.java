@@ -17,7 +17,7 @@ final class SignalValidator {
     /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
     static @Nullable String findProblem(String sender, LocalAttempt local, Signal signal) {
         boolean fromUpstream = switch (signal.getType()) {
-            case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE -> true;
+            case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE, RECOVER -> true;
             default -> false;
         };
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
@@ -63,6 +63,7 @@ final class SignalValidator {
         boolean validReason = switch (refusal.getReason()) {
             case CAPACITY, POLICY, NO_ROUTE -> signal.getType() != Signal.Type.UNREACHABLE;
             case UNREACHABLE -> signal.getType() == Signal.Type.UNREACHABLE;
+            case TIMEOUT -> signal.getType() == Signal.Type.REFUSED;
             default -> false;
         };
         String link = refusal.getLink();

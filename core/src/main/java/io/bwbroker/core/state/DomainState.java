@@ -222,7 +222,9 @@ public final class DomainState {
     }
 
     private void applyDecision(DecisionRecord record, Transaction transaction) {
-        insertDecision(record.getDecision(), transaction);
+        if (record.hasDecision()) {
+            insertDecision(record.getDecision(), transaction);
+        }
         if (record.hasRefusal()) {
             transaction.put(
                     Table.SEGMENT.createKey(record.getAttempt()),

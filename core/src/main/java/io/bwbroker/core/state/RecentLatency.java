@@ -43,7 +43,7 @@ public final class RecentLatency {
         return nowMs - lastSampleMs;
     }
 
-    /** Returns about how many exchanges ended in the last 500 ms. */
+    /** Returns about how many exchanges ended in the last 500 ms with samples, so silence does not lower it. */
     public int getRecentCount() {
         return 2 * Math.max(sampleCount, previousSampleCount);
     }

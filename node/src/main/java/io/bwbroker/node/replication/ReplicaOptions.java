@@ -1,5 +1,6 @@
 package io.bwbroker.node.replication;
 
+import io.bwbroker.core.NodeSettings;
 import java.util.Properties;
 
 /**
@@ -63,44 +64,28 @@ public record ReplicaOptions(
 
     /** Reads each value from the key {@code bwbroker.NAME}, and uses its default if the key is absent. */
     public static ReplicaOptions fromProperties(Properties properties) {
-        int heartbeatIntervalMs = readInteger(properties, "heartbeatIntervalMs", 180);
+        NodeSettings settings = new NodeSettings(properties);
+        int heartbeatIntervalMs = settings.readInteger("heartbeatIntervalMs", 180);
         return new ReplicaOptions(
                 heartbeatIntervalMs,
-                readInteger(properties, "fetchTimeoutMs", 550),
-                readInteger(properties, "electionTimeoutMs", 200),
-                readBoolean(properties, "electOnDisconnect", true),
-                readInteger(properties, "maxInFlightEntries", 1),
-                readInteger(properties, "minEntryIntervalMs", 0),
-                readInteger(properties, "pacingPercent", 300),
-                readInteger(properties, "maxPacingPauseMs", 10),
-                readInteger(properties, "deferredEntryDelayMs", 50),
-                readInteger(properties, "lazyReplicationIntervalMs", heartbeatIntervalMs),
-                readInteger(properties, "promotionDelayMs", 25),
+                settings.readInteger("fetchTimeoutMs", 550),
+                settings.readInteger("electionTimeoutMs", 200),
+                settings.readBoolean("electOnDisconnect", true),
+                settings.readInteger("maxInFlightEntries", 1),
+                settings.readInteger("minEntryIntervalMs", 0),
+                settings.readInteger("pacingPercent", 300),
+                settings.readInteger("maxPacingPauseMs", 10),
+                settings.readInteger("deferredEntryDelayMs", 50),
+                settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
+                settings.readInteger("promotionDelayMs", 25),
                 // Tells followers of a commit up to one heartbeat earlier. Off because no client reads a follower and
                 // it adds a round trip per entry; turn it on if one does. See journal/replication-engine.md.
-                readBoolean(properties, "reportHighWatermarkEagerly", false),
-                readInteger(properties, "followerApplyIntervalMs", 300),
-                readInteger(properties, "progressWriteIntervalMs", 500),
-                readInteger(properties, "checkpointIntervalBytes", 32 << 20),
-                readInteger(properties, "checkpointIntervalEntries", 8_000),
-                readInteger(properties, "transferChunkBytes", 512 << 10));
-    }
-
-    private static int readInteger(Properties properties, String name, int defaultValue) {
-        String value = properties.getProperty("bwbroker." + name);
-        try {
-            return value == null ? defaultValue : Integer.parseInt(value);
-        } catch (NumberFormatException exception) {
-            throw new IllegalArgumentException("bwbroker." + name + "=" + value + " is not an integer", exception);
-        }
-    }
-
-    private static boolean readBoolean(Properties properties, String name, boolean defaultValue) {
-        String value = properties.getProperty("bwbroker." + name, Boolean.toString(defaultValue));
-        if (!value.equals("true") && !value.equals("false")) {
-            throw new IllegalArgumentException("bwbroker." + name + "=" + value + " is neither true nor false");
-        }
-        return value.equals("true");
+                settings.readBoolean("reportHighWatermarkEagerly", false),
+                settings.readInteger("followerApplyIntervalMs", 300),
+                settings.readInteger("progressWriteIntervalMs", 500),
+                settings.readInteger("checkpointIntervalBytes", 32 << 20),
+                settings.readInteger("checkpointIntervalEntries", 8_000),
+                settings.readInteger("transferChunkBytes", 512 << 10));
     }
 
     private static void requireRange(String name, int value, int minimum, int maximum) {

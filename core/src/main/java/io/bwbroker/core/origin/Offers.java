@@ -1,0 +1,30 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.List;
+
+/** Applies the offers of a path, which are in path order, to a request. */
+final class Offers {
+    private Offers() {}
+
+    /** It depends only on logged values, so every leader of the origin reaches the same verdict on an attempt. */
+    static boolean isWithinPriceLimit(Reservation reservation, List<Offer> offers) {
+        ReservationRequest request = reservation.getRequest();
+        return !request.hasMaxPriceMicros() || Billing.sumPrices(offers) <= request.getMaxPriceMicros();
+    }
+
+    /** Adds the hops and the total to {@code reservation}, and returns it. */
+    static Reservation.Builder addPrices(Reservation.Builder reservation, List<String> domains, List<Offer> offers) {
+        for (int i = 0; i < offers.size(); i++) {
+            reservation.addHops(Hop.newBuilder()
+                    .setDomain(domains.get(i))
+                    .setAdmitted(true)
+                    .setChargeMicros(offers.get(i).getPriceMicros()));
+        }
+        return reservation.setTotalMicros(Billing.sumPrices(offers));
+    }
+}
