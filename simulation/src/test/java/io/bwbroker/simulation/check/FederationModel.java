@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.DomainView.LinkLoad;
 import io.bwbroker.core.StateMachine.Urgency;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
@@ -15,6 +16,7 @@ import io.bwbroker.simulation.federation.Observer;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +27,10 @@ import java.util.Set;
 public final class FederationModel implements Observer {
     private final Map<String, DomainModel> domains = new LinkedHashMap<>();
     private final Set<ByteString> abortedAttempts = new HashSet<>();
+    /** By reservation ID, the attempt for which any leader has sent COMMIT or any domain has charged. */
+    private final Map<String, ByteString> decidedAttempts = new HashMap<>();
+    /** By domain and attempt, the domain's own price in HELD. */
+    private final Map<List<Object>, Long> votedPricesMicros = new HashMap<>();
 
     /** Attempts that cross any other domain are exempt from the invariants that span domains. */
     public FederationModel(Collection<String> honestDomainIds) {
@@ -48,42 +54,68 @@ public final class FederationModel implements Observer {
     @Override
     public void onEntryCommitted(SimulatedDomain source, List<Write> writes) {
         DomainModel domain = domains.get(source.getId());
+        List<Hold> earlierHolds = domain.listHolds();
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
+        for (Hold hold : earlierHolds) {
+            ByteString decidedKey = decidedAttempts.get(hold.getAllocation().getReservationId());
+            if (hold.getAttempt().equals(decidedKey)) {
+                checkHeldOrCharged(domain, decidedKey);
+            }
+        }
         for (Write write : writes) {
             if (write.value() instanceof Segment segment && segment.hasHold()) {
                 checkCommit(domain, segment);
             } else if (write.value() instanceof Reservation reservation && isHonest(reservation)) {
+                checkAgreesWithDecidedAttempt(source.getId(), reservation);
                 LedgerChecker.checkOutcome(this, source.getId(), reservation);
             }
         }
     }
 
-    /** Follows the order of the log: a domain charges after the origin, and while every other domain can follow. */
     private void checkCommit(DomainModel domain, Segment segment) {
         ByteString key = segment.getHold().getAttempt();
         Attempt attempt = Envelope.parseAttempt(key);
         if (!isHonest(attempt)) {
             return;
         }
+        recordDecidedAttempt(key, attempt);
         String reservationId = Envelope.getReservationId(attempt);
-        Reservation reservation = domains.get(attempt.getDomains(0)).findReservation(reservationId);
-        verify(
-                reservation != null && reservation.getAttempt().equals(key),
-                "%s charges for %s, but the origin has committed %s",
-                domain.getId(),
-                attempt,
-                reservation);
-        verify(!abortedAttempts.contains(key), "%s charges for the aborted attempt %s", domain.getId(), attempt);
         verify(domain.listCharges(reservationId).size() == 1, "%s charges %s twice", domain.getId(), reservationId);
         verify(domain.listCredits(reservationId).size() <= 1, "%s credits %s twice", domain.getId(), reservationId);
-        for (String pathDomainId : attempt.getDomainsList()) {
-            DomainModel other = domains.get(pathDomainId);
-            verify(
-                    other.hasCommitted(key) || other.findHold(key) != null,
-                    "%s has no hold for the decided attempt %s",
-                    pathDomainId,
-                    attempt);
+    }
+
+    /** A request has one decided attempt, which was never aborted and whose holds are all committed. */
+    private void recordDecidedAttempt(ByteString key, Attempt attempt) {
+        String reservationId = Envelope.getReservationId(attempt);
+        verify(
+                decidedAttempts.computeIfAbsent(reservationId, _ -> key).equals(key),
+                "%s has a second decided attempt %s",
+                reservationId,
+                attempt);
+        verify(!abortedAttempts.contains(key), "an aborted attempt is decided: %s", attempt);
+        attempt.getDomainsList().forEach(id -> checkHeldOrCharged(domains.get(id), key));
+        String originId = attempt.getDomains(0);
+        checkAgreesWithDecidedAttempt(originId, domains.get(originId).findReservation(reservationId));
+    }
+
+    private static void checkHeldOrCharged(DomainModel domain, ByteString key) {
+        if (!domain.hasCommitted(key) && domain.findHold(key) == null) {
+            throw new AssertionError(
+                    domain.getId() + " has no committed hold for the decided attempt " + Envelope.parseAttempt(key));
         }
+    }
+
+    /** The origin's record may lag behind the decided attempt, but never names another outcome. */
+    private void checkAgreesWithDecidedAttempt(String originId, Reservation reservation) {
+        ByteString decidedKey =
+                decidedAttempts.get(originId + '/' + reservation.getCustomer() + '/' + reservation.getRequestId());
+        verify(
+                decidedKey == null
+                        || reservation.getPhase() == Reservation.Phase.UNDECIDED
+                        || reservation.getAttempt().equals(decidedKey),
+                "%s has committed an outcome without the decided attempt: %s",
+                originId,
+                reservation);
     }
 
     @Override
@@ -100,13 +132,21 @@ public final class FederationModel implements Observer {
                 sender.hasEverHeld(key) || (signal.getType() == Signal.Type.REFUSED && segment != null);
             case COMMITTED -> sender.hasCommitted(key);
             case RELEASED -> segment != null && segment.hasReleasedAtS();
-            case COMMIT -> !isHonest(attempt) || origin.hasCommitted(key);
-            case ABORT -> !isHonest(attempt) || !origin.hasCommitted(key);
+            case ABORT ->
+                !isHonest(attempt)
+                        || (origin.findHold(key) == null
+                                && !key.equals(decidedAttempts.get(Envelope.getReservationId(attempt))));
             default -> true;
         };
         verify(justified, "the committed state does not justify the signal %s", envelope);
         if (signal.getType() == Signal.Type.ABORT) {
             abortedAttempts.add(key);
+        } else if (signal.getType() == Signal.Type.COMMIT && isHonest(attempt)) {
+            recordDecidedAttempt(key, attempt);
+        } else if (signal.getType() == Signal.Type.HELD) {
+            long priceMicros = signal.getOffers(0).getPriceMicros();
+            long firstMicros = votedPricesMicros.computeIfAbsent(List.of(envelope.from(), key), _ -> priceMicros);
+            verify(priceMicros == firstMicros, "%s offers %s after firstMicros=%s", envelope, priceMicros, firstMicros);
         }
     }
 

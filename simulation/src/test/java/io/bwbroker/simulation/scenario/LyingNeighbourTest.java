@@ -6,6 +6,8 @@ import static io.bwbroker.proto.Signal.Type.COMMITTED;
 import static io.bwbroker.proto.Signal.Type.HELD;
 import static io.bwbroker.proto.Signal.Type.HOLD;
 import static io.bwbroker.proto.Signal.Type.OVERLOADED;
+import static io.bwbroker.proto.Signal.Type.RECOVER;
+import static io.bwbroker.proto.Signal.Type.REFUSED;
 import static io.bwbroker.proto.Signal.Type.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +15,7 @@ import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
@@ -53,6 +56,42 @@ class LyingNeighbourTest {
         scenario.finishAndExpect("r", Phase.CONFIRMED);
         sendLie(commit.toBuilder().setType(RELEASE).build());
         assertThat(scenario.getModel("d1").listAllocations("d0/jelvane/r")).hasSize(1);
+    }
+
+    @Test
+    void cannotFenceAttemptOfAnotherNeighbour() {
+        scenario.dropTypes(HOLD);
+        scenario.reserve("r", 6_000);
+        Signal hold = scenario.listSent("d0", "d1", HOLD).getFirst();
+        sendLie(hold.toBuilder().setType(RECOVER).build());
+        scenario.deliver("d2", "d1", hold.toBuilder().setType(RECOVER).build());
+        assertThat(scenario.getModel("d1").findSegment(hold.getAttempt())).isNull();
+        scenario.finishAndExpect("r", Phase.CONFIRMED);
+    }
+
+    @Test
+    void cannotChangeAnsweredHoldByRecovery() {
+        Signal commit = holdAndCreateCommit();
+        sendLie(commit.toBuilder().setType(RECOVER).clearOffers().build());
+        assertThat(scenario.listSent("d1", Liar.ID, HELD))
+                .extracting(Signal::getOffersList)
+                .containsExactly(commit.getOffersList(), commit.getOffersList());
+        assertThat(scenario.checked.model().countHolds()).isEqualTo(2);
+    }
+
+    @Test
+    void unsolicitedFenceRefusesRequestWithoutCharges() {
+        Call<Reservation> call =
+                scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
+        scenario.settle();
+        sendLie(scenario.listSent("d1", Liar.ID, HOLD).getFirst().toBuilder()
+                .setType(REFUSED)
+                .setRefusal(
+                        Refusal.newBuilder().setReason(Refusal.Reason.TIMEOUT).setDomain(Liar.ID))
+                .build());
+        assertThat(call.getValue().getRefusal().getDomain()).isEqualTo(Liar.ID);
+        scenario.finishAndExpect("r", Phase.REFUSED);
+        assertThat(scenario.getModel("d1").getChargeCount()).isZero();
     }
 
     @Test
@@ -119,6 +158,7 @@ class LyingNeighbourTest {
         sendLie(commit);
         sendLie(commit.toBuilder().setType(ABORT).build());
         sendLie(commit.toBuilder().setType(HOLD).build());
+        sendLie(commit.toBuilder().setType(RECOVER).build());
         sendLie(commit);
         assertThat(scenario.getModel("d2").listAllocations("liar/customer/r1")).hasSize(1);
         assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(1);

@@ -22,11 +22,10 @@ import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The safety rules of docs/protocol.md, each on the path d0, d1, d2. scripts/check-mutations names these tests. */
+/** The safety rules 1 to 7 of docs/protocol.md, each on the path d0, d1, d2. scripts/check-mutations names these tests. */
 class SafetyRuleTest {
     private Scenario scenario = Scenario.startChain();
 
@@ -112,26 +111,13 @@ class SafetyRuleTest {
     }
 
     @Test
-    void rule2SendsCommitOnlyAfterDecisionIsCommitted() {
-        scenario.blockCommits("d0");
-        scenario.reserve("r", 6_000);
-        scenario.runForMs(1_000);
-        assertThat(scenario.listSent("d1", "d0", HELD)).isNotEmpty();
-        assertThat(scenario.listSent("d0", "d1", COMMIT)).isEmpty();
-        scenario.finishAndExpect("r", CONFIRMED);
-    }
-
-    @Test
     void rule3RelaysInquiryAndAbortWithoutOwnHold() {
         scenario.blockCommits("d0");
         scenario.blockCommits("d1");
         scenario.reserve("r", 6_000);
         scenario.dropTypes(HOLD, ABORT, INQUIRE);
-        for (String domainId : List.of("d0", "d1")) {
-            int deposedIndex = scenario.getLeader(domainId).getIndex();
-            scenario.failOver(domainId);
-            scenario.federation.getDomain(domainId).crash(deposedIndex);
-        }
+        scenario.crashLeader("d0");
+        scenario.crashLeader("d1");
         assertThat(scenario.getModel("d1").listHolds()).isEmpty();
         assertThat(scenario.getModel("d2").listHolds()).hasSize(1);
         scenario.dropTypes();
@@ -279,12 +265,11 @@ class SafetyRuleTest {
 
     /** Afterwards d1 and d2 hold for an attempt of the crashed leader, and the new leader's HOLD has been lost. */
     private void leaveHoldsOfEarlierAttempt() {
-        scenario.dropTypes(HELD);
+        scenario.blockCommits("d0");
         scenario.reserve("r", 4_000);
         scenario.dropTypes(HELD, HOLD, ABORT, INQUIRE);
-        int deposedIndex = scenario.getLeader("d0").getIndex();
-        scenario.failOver("d0");
-        scenario.federation.getDomain("d0").crash(deposedIndex);
+        scenario.crashLeader("d0");
+        scenario.reserve("r", 4_000);
     }
 
     private void reserveAndRelease() {

@@ -102,6 +102,13 @@ final class Scenario {
         settle();
     }
 
+    /** As {@link #failOver}, but the old leader stops. */
+    void crashLeader(String domainId) {
+        int deposedIndex = getLeader(domainId).getIndex();
+        failOver(domainId);
+        federation.getDomain(domainId).crash(deposedIndex);
+    }
+
     void settle() {
         runForMs(SETTLE_MS);
     }
@@ -129,7 +136,7 @@ final class Scenario {
         return checked.model().getDomain(domainId);
     }
 
-    private AbstractGroup getGroup(String domainId) {
+    AbstractGroup getGroup(String domainId) {
         return (AbstractGroup) federation.getDomain(domainId).getGroup();
     }
 }

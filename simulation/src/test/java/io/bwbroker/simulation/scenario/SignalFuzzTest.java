@@ -54,13 +54,15 @@ class SignalFuzzTest {
         scenario.dropSignals(envelope -> envelope.to().equals(Liar.ID) && templates.add(envelope.signal()));
         for (int i = 0; i < stepSeeds.size(); i++) {
             Random random = new Random(stepSeeds.get(i) * 0x9E3779B97F4A7C15L + i);
-            switch (random.nextInt(20)) {
+            switch (random.nextInt(21)) {
                 case 0, 1 ->
                     scenario.client.reserve(
                             scenario.getLeader("d2"), "r" + i, Scenario.createRequest("d2", Liar.ID, 3_000));
                 case 2 -> scenario.client.release(scenario.getLeader("d2"), "r" + random.nextInt(i + 1));
                 case 3 -> scenario.client.quote(scenario.getLeader("d1"), Scenario.createRequest("d1", Liar.ID, 1));
                 case 4 -> scenario.failOver("d1");
+                // The new leader of the origin sends RECOVER toward the liar.
+                case 5 -> scenario.failOver("d2");
                 default ->
                     scenario.federation
                             .getNetwork()
@@ -88,7 +90,9 @@ class SignalFuzzTest {
                 ? Liar.createSignal(Signal.Type.HOLD, createAttempt(random)).toBuilder()
                 : templates.get(templates.size() - 1 - random.nextInt(Math.min(6, templates.size()))).toBuilder();
         Signal.Type expectedType = isNew ? Signal.Type.HOLD : findAnswer(signal.getType());
-        signal.setTypeValue(random.nextBoolean() ? expectedType.getNumber() : random.nextInt(20));
+        // The range includes one number that no type has.
+        signal.setTypeValue(
+                random.nextBoolean() ? expectedType.getNumber() : random.nextInt(Signal.Type.values().length));
         if (signal.getType() == Signal.Type.HELD || signal.getType() == Signal.Type.CLEAR) {
             signal.clearOffers().addOffers(createOffer(random));
         } else if (random.nextInt(8) == 0) {
@@ -105,7 +109,7 @@ class SignalFuzzTest {
     /** Returns the type that an honest neighbour would send next, so that runs reach the later phases. */
     private static Signal.Type findAnswer(Signal.Type type) {
         return switch (type) {
-            case HOLD -> Signal.Type.HELD;
+            case HOLD, RECOVER -> Signal.Type.HELD;
             case HELD -> Signal.Type.COMMIT;
             case COMMIT -> Signal.Type.COMMITTED;
             case COMMITTED -> Signal.Type.RELEASE;
