@@ -213,11 +213,19 @@ final class HoldHandler {
         });
     }
 
+    /**
+     * Rule 8: a hold that may have been voted on leaves a tombstone. A deposed leader of the origin could otherwise hold
+     * again at a lower price, and commit an attempt that its successor has aborted for {@code max_price_micros}.
+     */
     private void dropHold(Participation participation) {
-        participations.remove(participation.local.key());
-        context.log()
-                .append(LogRecord.newBuilder()
-                        .setAbortHold(participation.hold.getDecision().getSeq()));
+        LocalAttempt local = participation.local;
+        long holdSeq = participation.hold.getDecision().getSeq();
+        participations.remove(local.key());
+        if (participation.revocable || local.isOrigin()) {
+            context.log().append(LogRecord.newBuilder().setAbortHold(holdSeq));
+        } else {
+            refusals.replaceHoldWithTombstone(local, holdSeq);
+        }
         scheduleQueueCheck();
     }
 

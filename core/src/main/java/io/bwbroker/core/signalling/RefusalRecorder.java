@@ -37,6 +37,16 @@ record RefusalRecorder(LeaderContext context, SignalSender sender) {
         appendTombstone(local, DecisionRecord.newBuilder(), refusal, Signal.Type.REFUSED);
     }
 
+    /** Drops the hold in the same record, and sends no answer. */
+    void replaceHoldWithTombstone(LocalAttempt local, long holdSeq) {
+        context.log()
+                .append(LogRecord.newBuilder()
+                        .setDecision(DecisionRecord.newBuilder()
+                                .setAttempt(local.key())
+                                .setAbortedHoldSeq(holdSeq)
+                                .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted"))));
+    }
+
     private void appendTombstone(
             LocalAttempt local, DecisionRecord.Builder record, Refusal refusal, Signal.Type answerType) {
         context.log()

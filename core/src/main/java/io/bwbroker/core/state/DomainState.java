@@ -222,6 +222,9 @@ public final class DomainState {
     }
 
     private void applyDecision(DecisionRecord record, Transaction transaction) {
+        if (record.hasAbortedHoldSeq()) {
+            resolveHold(record.getAbortedHoldSeq(), Transition.ABORT, transaction);
+        }
         if (record.hasDecision()) {
             insertDecision(record.getDecision(), transaction);
         }
