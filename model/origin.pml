@@ -1,32 +1,28 @@
-/*
- * The actions of the origin for attempt a. Each WITHOUT_ macro removes one safety rule.
- *
- * TWO_ROUNDS is a variant that is not built: COMMIT is sent before the decision is durable. It needs three more rules,
- * which WITHOUT_DURABLE_HOLD, WITHOUT_ATTEMPT_RECOVERY and WITHOUT_DURABLE_ABORT remove.
- */
+/* The actions of the origin for attempt a. Each WITHOUT_ macro removes one safety rule. */
 
-#if defined(TWO_ROUNDS) || defined(WITHOUT_DURABLE_DECISION)
-#define MAY_SEND_COMMIT (LEADER(0, a) == CHARGED)
+#ifdef WITHOUT_DURABLE_HOLD
+#define HAS_DURABLE_HOLD true
 #else
-#define MAY_SEND_COMMIT (DURABLE(0, a) == CHARGED)
+#define HAS_DURABLE_HOLD (DURABLE(0, a) != ABSENT)
+#endif
+#define MAY_SEND_COMMIT (LEADER(0, a) == CHARGED && HAS_DURABLE_HOLD)
+
+#ifdef WITHOUT_DURABLE_DECISION
+#define MAY_CONFIRM (LEADER(0, a) == CHARGED)
+#else
+#define MAY_CONFIRM (DURABLE(0, a) == CHARGED)
 #endif
 
-#if defined(TWO_ROUNDS) && !defined(WITHOUT_DURABLE_HOLD)
-#define MAY_DECIDE IS_DURABLE(0, a, HOLDING)
+#ifdef WITHOUT_ATTEMPT_RECOVERY
+#define MAY_ABANDON true
 #else
-#define MAY_DECIDE true
+#define MAY_ABANDON (!is_inherited)
 #endif
 
-#if defined(TWO_ROUNDS) && !defined(WITHOUT_ATTEMPT_RECOVERY)
-#define RECOVERS_ATTEMPTS true
+#ifdef WITHOUT_DURABLE_ABORT
+#define MAY_SEND_ABORT (LEADER(0, a) == ABSENT)
 #else
-#define RECOVERS_ATTEMPTS false
-#endif
-
-#if defined(TWO_ROUNDS) && !defined(WITHOUT_DURABLE_ABORT)
-#define MAY_SEND_ABORT(attempt) IS_DURABLE(0, attempt, ABSENT)
-#else
-#define MAY_SEND_ABORT(attempt) (LEADER(0, attempt) == ABSENT)
+#define MAY_SEND_ABORT IS_DURABLE(0, a, ABSENT)
 #endif
 
 #ifdef WITHOUT_ATTEMPT_CHECK
@@ -66,11 +62,9 @@ inline abort_active_attempt() {
 }
 
 inline depose_origin_leader() {
-#ifdef TWO_ROUNDS
-    has_stale_coordinator[a] = has_stale_coordinator[a] || (a == active_attempt && MAY_DECIDE)
-#else
-    skip
-#endif
+    for (i : 0 .. ATTEMPT_COUNT - 1) {
+        has_stale_coordinator[i] = has_stale_coordinator[i] || (i == active_attempt && DURABLE(0, i) == HOLDING)
+    }
 }
 
 inline take_over_origin() {
@@ -79,8 +73,7 @@ inline take_over_origin() {
     is_inherited = leader_phase == COMMITTING;
     for (i : 0 .. ATTEMPT_COUNT - 1) {
         if
-        :: LEADER(0, i) == HOLDING && RECOVERS_ATTEMPTS -> active_attempt = i; is_inherited = true
-        :: LEADER(0, i) == HOLDING && !RECOVERS_ATTEMPTS -> append(0, i, ABSENT)
+        :: LEADER(0, i) == HOLDING -> active_attempt = i; is_inherited = true
         :: else
         fi
     }
@@ -90,8 +83,7 @@ inline answer_client() {
     saw_confirmed = saw_confirmed || leader_phase == CONFIRMED;
     saw_refused = saw_refused || ANSWERED_PHASE == REJECTED;
     if
-    :: (ANSWERED_PHASE == UNDECIDED || ANSWERED_PHASE == COMMITTING) && leader_phase <= COMMITTING && MAY_ANSWER_PENDING &&
-            !(RECOVERS_ATTEMPTS && is_inherited) ->
+    :: (ANSWERED_PHASE == UNDECIDED || ANSWERED_PHASE == COMMITTING) && leader_phase <= COMMITTING && MAY_ANSWER_PENDING ->
         /* The client may be told "pending". */
         assert(!saw_confirmed && !saw_refused && durable_phase != UNRECORDED)
     :: else
@@ -109,20 +101,21 @@ inline run_origin_action() {
     :: (action == DECLINE || (action == EXPIRE_REQUEST && started_count == ATTEMPT_COUNT)) &&
             leader_phase <= UNDECIDED && active_attempt == NO_ATTEMPT ->
         leader_phase = REJECTED
-    :: action == ABANDON && a == active_attempt && !is_inherited -> abort_active_attempt()
-    :: action == ON_REFUSED && a == active_attempt && WAS_SENT(1, a, REFUSED) -> abort_active_attempt()
-    :: action == ON_HELD && a == active_attempt && WAS_SENT(1, a, HELD) && MAY_DECIDE ->
+    :: action == ABANDON && a == active_attempt && MAY_ABANDON -> abort_active_attempt()
+    :: action == ON_REFUSED && a == active_attempt && WAS_SENT(1, a, REFUSED | HELD_OVER_LIMIT) -> abort_active_attempt()
+    :: action == ON_HELD && a == active_attempt && WAS_SENT(1, a, HELD) ->
         append(0, a, CHARGED);
         leader_phase = COMMITTING;
-        active_attempt = NO_ATTEMPT
-    :: action == ON_COMMITTED && leader_phase == COMMITTING && DURABLE(0, a) == CHARGED && WAS_SENT(1, a, COMMITTED) ->
+        active_attempt = NO_ATTEMPT;
+        is_inherited = false
+    :: action == ON_COMMITTED && leader_phase == COMMITTING && MAY_CONFIRM && WAS_SENT(1, a, COMMITTED) ->
         leader_phase = CONFIRMED
-    :: action == RETRANSMIT && a == active_attempt -> SEND(1, a, HOLD)
+    :: action == RETRANSMIT && a == active_attempt -> SEND(1, a, (is_inherited -> RECOVER : HOLD))
     :: action == RETRANSMIT && leader_phase == COMMITTING && MAY_SEND_COMMIT && RESENDS_COMMIT -> SEND(1, a, COMMIT)
     :: action == ON_INQUIRE && a < started_count && WAS_SENT(1, a, INQUIRE) ->
         if
         :: ANSWERS_COMMIT -> SEND(1, a, COMMIT)
-        :: !ANSWERS_COMMIT && MAY_SEND_ABORT(a) -> SEND(1, a, ABORT)
+        :: !ANSWERS_COMMIT && MAY_SEND_ABORT -> SEND(1, a, ABORT)
         :: else
         fi
     :: action == ANSWER_STALE && a < started_count && ABORTS_LATER_TERMS -> SEND(1, a, ABORT)

@@ -30,12 +30,36 @@
 #define IS_ABORTED(attempt) (attempt == a)
 #endif
 
-#ifdef TWO_ROUNDS
-/* A new origin leader repeats HOLD to learn the outcome, so a charge answers it too. */
-#define HAS_ADMITTED (MAY_VOTE(HOLDING) || MAY_VOTE(CHARGED))
+#ifdef WITHOUT_ABORT_TOMBSTONE
+#define ABORTED_STATE(attempt) ABSENT
 #else
-#define HAS_ADMITTED MAY_VOTE(HOLDING)
+#define ABORTED_STATE(attempt) (is_revocable[INDEX(d, attempt)] -> ABSENT : DECLINED)
 #endif
+
+#ifdef WITHOUT_VOTE_CHECK
+#define MAY_HAVE_VOTED false
+#else
+#define MAY_HAVE_VOTED (LEADER(d, a) == HOLDING && !is_revocable[INDEX(d, a)])
+#endif
+
+#ifdef WITHOUT_CHARGED_VOTE
+#define VOTES_FROM_CHARGE false
+#else
+#define VOTES_FROM_CHARGE true
+#endif
+
+inline fence_attempt() {
+#ifdef WITHOUT_FENCE
+    SEND(d, a, REFUSED)
+#else
+    append(d, a, DECLINED)
+#endif
+}
+
+inline send_vote(signal) {
+    is_revocable[INDEX(d, a)] = false;
+    SEND(d, a, signal)
+}
 
 inline run_participant_action() {
     if
@@ -52,10 +76,24 @@ inline run_participant_action() {
         fi
     :: action == DECLINE && WAS_SENT(d, a, HOLD) && LEADER(d, a) == ABSENT -> append(d, a, DECLINED)
     :: action == ABANDON && MAY_REVOKE -> append(d, a, ABSENT)
-    :: action == ON_HELD && WAS_SENT(d, a, HOLD) && HAS_ADMITTED && HAS_DOWNSTREAM_ANSWER(d, a, HELD) ->
-        is_revocable[INDEX(d, a)] = false;
-        SEND(d, a, HELD)
-    :: action == ON_REFUSED && WAS_SENT(d, a, HOLD) &&
+    :: action == ON_RECOVER && WAS_SENT(d, a, RECOVER) ->
+        if
+        :: MAY_HAVE_VOTED -> forward(RECOVER)
+        :: LEADER(d, a) == CHARGED && VOTES_FROM_CHARGE -> SEND(d, a, HELD)
+        :: LEADER(d, a) <= HOLDING && !MAY_HAVE_VOTED -> fence_attempt()
+        :: else
+        fi
+    :: action == EXCEED_PRICE_LIMIT && d == LAST_DOMAIN && a == 0 && MAY_VOTE(HOLDING) && !WAS_SENT(d, a, HELD) ->
+        is_over_limit = true;
+        send_vote(HELD_OVER_LIMIT)
+    :: action == ON_HELD && WAS_SENT(d, a, HOLD | RECOVER) && MAY_VOTE(HOLDING) ->
+        if
+        :: d == LAST_DOMAIN -> send_vote((a == 0 && is_over_limit -> HELD_OVER_LIMIT : HELD))
+        :: d < LAST_DOMAIN && WAS_SENT(d + 1, a, HELD | HELD_OVER_LIMIT) ->
+            send_vote(signals[INDEX(d, a)] & (HELD | HELD_OVER_LIMIT))
+        :: else
+        fi
+    :: action == ON_REFUSED && WAS_SENT(d, a, HOLD | RECOVER) &&
             (MAY_VOTE(DECLINED) || (MAY_VOTE(HOLDING) && d < LAST_DOMAIN && WAS_SENT(d + 1, a, REFUSED))) ->
         SEND(d, a, REFUSED)
     :: action == ON_COMMIT && WAS_SENT(d, a, COMMIT) ->
@@ -71,7 +109,7 @@ inline run_participant_action() {
     :: action == ON_ABORT && WAS_SENT(d, a, ABORT) && MAY_RELAY ->
         for (i : 0 .. ATTEMPT_COUNT - 1) {
             if
-            :: IS_ABORTED(i) && LEADER(d, i) == HOLDING -> append(d, i, ABSENT)
+            :: IS_ABORTED(i) && LEADER(d, i) == HOLDING -> append(d, i, ABORTED_STATE(i))
             :: else
             fi
         }

@@ -20,6 +20,7 @@
 #define ABSENT 0
 #define HOLDING 1
 #define CHARGED 2
+/* A tombstone: a refusal, a fence, or the abort of a hold that may have been voted on. */
 #define DECLINED 3
 
 /* The phase of the request at the origin. */
@@ -37,6 +38,9 @@
 #define REFUSED 16
 #define COMMITTED 32
 #define INQUIRE 64
+#define RECOVER 128
+/* HELD with offers that exceed max_price_micros. */
+#define HELD_OVER_LIMIT 256
 
 /* Actions up to LAST_FAIR_ACTION also run in check_progress. The others are faults or optional choices. */
 #define REPLICATE 0
@@ -48,21 +52,24 @@
 #define ON_REFUSED 6
 #define ON_COMMITTED 7
 #define ON_INQUIRE 8
+#define ON_RECOVER 9
 /* The origin receives neither HOLD nor ABORT, so it reuses their numbers. */
 #define START_ATTEMPT ON_HOLD
 #define EXPIRE_REQUEST ON_ABORT
-#define LAST_FAIR_ACTION ON_INQUIRE
-#define DECLINE 9
-#define ABANDON 10
-#define FAIL_OVER 11
-#define ANSWER_STALE 12
+#define LAST_FAIR_ACTION ON_RECOVER
+#define DECLINE 10
+#define ABANDON 11
+#define FAIL_OVER 12
+#define ANSWER_STALE 13
+/* Only the origin answers as a deposed leader, so the last domain reuses the number. */
+#define EXCEED_PRICE_LIMIT ANSWER_STALE
 
 #define INDEX(d, a) ((d) * ATTEMPT_COUNT + (a))
 #define LEADER(d, a) leader_state[INDEX(d, a)]
 #define DURABLE(d, a) durable_state[INDEX(d, a)]
 #define IS_DURABLE(d, a, state) (DURABLE(d, a) == state && LEADER(d, a) == state && !is_dirty[INDEX(d, a)])
-#define WAS_SENT(b, a, signal) ((signals[INDEX((b) - 1, a)] & signal) != 0)
-#define SEND(b, a, signal) signals[INDEX((b) - 1, a)] = signals[INDEX((b) - 1, a)] | signal
+#define WAS_SENT(b, a, signal) ((signals[INDEX((b) - 1, a)] & (signal)) != 0)
+#define SEND(b, a, signal) signals[INDEX((b) - 1, a)] = signals[INDEX((b) - 1, a)] | (signal)
 #define HAS_DOWNSTREAM_ANSWER(d, a, signal) (d == LAST_DOMAIN || WAS_SENT(d + 1, a, signal))
 #define CHARGE_COUNT(d) ((DURABLE(d, 0) == CHARGED) + (DURABLE(d, 1) == CHARGED))
 #define IS_DECIDED(phase) (phase == COMMITTING || phase == CONFIRMED)
@@ -71,7 +78,7 @@
  * Outside check_progress every INQUIRE counts as sent. That only adds behaviours, among them the ABORT that the origin
  * sends unasked, and it leaves far fewer states.
  */
-byte signals[LAST_DOMAIN * ATTEMPT_COUNT] = INQUIRE;
+short signals[LAST_DOMAIN * ATTEMPT_COUNT] = INQUIRE;
 byte leader_state[DOMAIN_COUNT * ATTEMPT_COUNT];
 byte durable_state[DOMAIN_COUNT * ATTEMPT_COUNT];
 bool is_dirty[DOMAIN_COUNT * ATTEMPT_COUNT];
@@ -83,8 +90,10 @@ byte started_count;
 byte active_attempt = NO_ATTEMPT;
 /* The attempt or the decision comes from an earlier leader of the origin. */
 bool is_inherited;
-/* TWO_ROUNDS: a deposed origin leader that keeps running would answer HELD for the attempt with COMMIT. */
+/* A deposed origin leader that keeps running would answer HELD for the attempt with COMMIT. */
 bool has_stale_coordinator[ATTEMPT_COUNT];
+/* The price of the durable hold of the last domain for attempt 0 exceeds the limit. A new hold has a new price. */
+bool is_over_limit;
 bool saw_confirmed, saw_refused;
 
 /* Scratch variables, which are zero in every stored state. */
@@ -118,6 +127,7 @@ inline check_safety() {
 inline run_action() {
     if
     :: action == REPLICATE ->
+        is_over_limit = is_over_limit && !(d == LAST_DOMAIN && is_dirty[INDEX(d, 0)]);
         for (i : 0 .. ATTEMPT_COUNT - 1) {
             DURABLE(d, i) = LEADER(d, i);
             is_dirty[INDEX(d, i)] = false
@@ -159,9 +169,9 @@ inline check_progress() {
                 }
             }
         }
-        /* The HOLD of an attempt that has ended is not repeated forever. */
+        /* The HOLD or RECOVER of an attempt that has ended is not repeated forever. */
         for (i : 0 .. LAST_DOMAIN * ATTEMPT_COUNT - 1) {
-            signals[i] = (i % ATTEMPT_COUNT == active_attempt -> signals[i] : signals[i] & ~HOLD)
+            signals[i] = (i % ATTEMPT_COUNT == active_attempt -> signals[i] : signals[i] & ~(HOLD | RECOVER))
         }
         is_settled = saw_confirmed || saw_refused;
         for (i : 0 .. DOMAIN_COUNT * ATTEMPT_COUNT - 1) {
@@ -185,14 +195,14 @@ inline reset_state() {
         has_stale_coordinator[i % ATTEMPT_COUNT] = false
     }
     leader_phase = UNRECORDED; durable_phase = UNRECORDED; started_count = 0; active_attempt = NO_ATTEMPT;
-    is_inherited = false; saw_confirmed = false; saw_refused = false; is_settled = false;
+    is_inherited = false; is_over_limit = false; saw_confirmed = false; saw_refused = false; is_settled = false;
     action = 0; d = 0; a = 0; i = 0; round_index = 0
 }
 
 active proctype federation() {
     do
     :: atomic {
-        select (action : 0 .. 12);
+        select (action : 0 .. 13);
         select (d : 0 .. 2);
         select (a : 0 .. 1);
         d_step {
