@@ -51,7 +51,7 @@ counterexample was the model's own: a network that keeps signals forever recreat
 
 ### Two rounds
 
-In this variant the origin sends `COMMIT` on `HELD`, without waiting for its decision record. Without rule 2 below
+This section is the study before two rounds were built; the next one checks what was built. In this variant the origin sends `COMMIT` on `HELD`, without waiting for its decision record. Without rule 2 below
 it charges twice: the origin fails over, loses the decision, and starts another attempt. It is safe (4,472,978 states)
 with three more rules, and has a counterexample without any one of them:
 
@@ -64,3 +64,50 @@ What it gives up: after an origin failover, a request whose path has a domain do
 and its holds stay in the healthy domains until that domain returns. Every crankback and every retry after `BUSY` frees
 its downstream holds one replication round later. The model has no prices: the new leader would also have to reach the
 same verdict on `max_price_micros`. The queueing model of the design put the gain at 12 to 21 ms of p99.
+
+## Checking two rounds as built (76e6ee9)
+
+The checker did not write the change. The invariant "a charge follows the origin's committed decision" gave way to these:
+`COMMIT` or a charge needs every hold committed; a request has one such attempt; no domain drops its hold; the origin's
+outcome names it; `ABORT` needs the origin's hold to be gone from its committed state.
+
+### Defect 3: a charge for a request that was refused for its price
+
+Found by review. The new leader recovers an attempt, finds it above `max_price_micros`, and aborts it. The abort left no
+tombstone. A carrier lowers its price, the deposed leader repeats `HOLD`, gets a `HELD` within the limit and sends `COMMIT`,
+because its own hold is committed. The study above had assumed that an attempt has one price.
+
+| Check | Before the fix |
+| --- | --- |
+| `RecoveryRuleTest.deposedLeaderGetsNoLowerPriceForAbortedAttempt` | `COMMIT` for an aborted attempt |
+| New invariant "one price per domain and attempt" | 20 of 3,000 abstract seeds fail (first: 29). That is the precondition, not the wrong charge. |
+| Model, `WITHOUT_ABORT_TOMBSTONE` | Counterexample after 7,595,971 states |
+
+| Option | Verdict |
+| --- | --- |
+| Three rounds for a request with a price limit | One line, but those requests lose the gain. Not built. |
+| A tombstone in a record after the abort | An entry may end between the two records, and a failover then loses the tombstone. Not built. |
+| One record replaces a hold that may have been voted on with a tombstone | Chosen (c68bcef). It costs one row for each such abort and nothing for a confirmed first attempt. Its speed was not measured. |
+
+### Open: a carrier that changes its vote
+
+A scripted run reproduced it: the last domain sends `HELD`, the origin sends `COMMIT` and fails over, the last domain answers
+`RECOVER` with `REFUSED`, and the delayed `COMMIT` reaches the honest transit domain before `ABORT`. That domain charged for a
+refused request. With three rounds the decision was durable first, so this lie had no effect. A domain could answer `RECOVER`
+from the vote in its memory, but would forget it in a failover, and a durable vote is the third round again. It stays a
+documented limit, within the trust model: a liar can harm the reservations that cross it.
+
+### Results after the fix
+
+All on 6 shared cores at the lowest priority.
+
+| Check | Result |
+| --- | --- |
+| Abstract seeds 0 to 32,999 | Pass (the last 30,000 in 120 s) |
+| Raft seeds 0 to 2,799 | Pass (the last 2,500 in 43 s) |
+| Directed tests, 1,500 fuzzed sequences | Pass |
+| Mutations | All 39 detected, 14 of them for rule 8. Which of them random seeds detect was not measured. |
+| Model | 5,494,774 states without an error; all 18 variants fail; 133 s for the script |
+
+The review found no other hole in revocation, the contention queue, single-domain paths, split entries or waiting callers.
+The audit accepts charges of a pending reservation, and reconciliation relies only on "hold or charge", which still holds.
