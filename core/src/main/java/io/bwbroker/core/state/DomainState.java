@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.ledger.History;
@@ -209,16 +210,15 @@ public final class DomainState {
         Allocation allocation = hold.getAllocation();
         long seq = header.getChargeCount() + 1;
         header.setChargeCount(seq);
-        transaction.insert(
+        appendRow(
                 Table.CHARGE.createKey(seq),
-                Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()));
-        transaction.insert(StoreKeys.createAllocationKey(allocation.getEndS(), commit.getHoldSeq()), allocation);
-        transaction.put(
-                Table.SEGMENT.createKey(hold.getAttempt()),
-                Segment.newBuilder()
-                        .setHold(hold)
-                        .addAllDownstreamOffers(commit.getDownstreamOffersList())
-                        .build());
+                Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
+                transaction);
+        appendRow(StoreKeys.createAllocationKey(allocation.getEndS(), commit.getHoldSeq()), allocation, transaction);
+        appendSegment(
+                hold.getAttempt(),
+                Segment.newBuilder().setHold(hold).addAllDownstreamOffers(commit.getDownstreamOffersList()),
+                transaction);
     }
 
     private void applyDecision(DecisionRecord record, Transaction transaction) {
@@ -229,9 +229,7 @@ public final class DomainState {
             insertDecision(record.getDecision(), transaction);
         }
         if (record.hasRefusal()) {
-            transaction.put(
-                    Table.SEGMENT.createKey(record.getAttempt()),
-                    Segment.newBuilder().setRefusal(record.getRefusal()).build());
+            appendSegment(record.getAttempt(), Segment.newBuilder().setRefusal(record.getRefusal()), transaction);
         }
     }
 
@@ -239,7 +237,7 @@ public final class DomainState {
         Hold hold = release.getSegment().getHold();
         applyTransition(hold, Transition.RELEASE, transaction);
         header.setCreditCount(checkNextSeq("credit", release.getCredit().getSeq(), header.getCreditCount()));
-        transaction.insert(Table.CREDIT.createKey(header.getCreditCount()), release.getCredit());
+        appendRow(Table.CREDIT.createKey(header.getCreditCount()), release.getCredit(), transaction);
         transaction.delete(StoreKeys.createAllocationKey(
                 hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
         transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
@@ -310,7 +308,15 @@ public final class DomainState {
 
     private void insertDecision(Decision decision, Transaction transaction) {
         header.setDecisionCount(checkNextSeq("decision", decision.getSeq(), header.getDecisionCount()));
-        transaction.insert(Table.DECISION.createKey(decision.getSeq()), decision);
+        appendRow(Table.DECISION.createKey(decision.getSeq()), decision, transaction);
+    }
+
+    private static void appendRow(ByteString key, MessageLite value, Transaction transaction) {
+        transaction.append(key, value, /* visible= */ false);
+    }
+
+    private static void appendSegment(ByteString attempt, Segment.Builder segment, Transaction transaction) {
+        transaction.append(Table.SEGMENT.createKey(attempt), segment.build(), /* visible= */ true);
     }
 
     private void applyTransition(Hold hold, Transition transition, Transaction transaction) {

@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A log entry of the leader that is not known to be committed, with its deferred store writes and its waiters. */
 public final class PendingEntry implements Transaction {
-    /** A null value is a delete. */
-    private record Write(ByteString key, @Nullable MessageLite value, boolean insert) {}
+    private enum Kind {
+        APPEND,
+        INSERT,
+        PUT
+    }
+
+    /** A null value is a delete. A {@code visible} row is in {@code uncommittedRows}. */
+    private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
     private final Map<ByteString, MessageLite> uncommittedRows;
     private final List<Write> writes = new ArrayList<>();
@@ -45,19 +51,27 @@ public final class PendingEntry implements Transaction {
     }
 
     @Override
+    public void append(ByteString key, MessageLite value, boolean visible) {
+        writes.add(new Write(key, value, Kind.APPEND, visible));
+        if (visible) {
+            uncommittedRows.put(key, value);
+        }
+    }
+
+    @Override
     public void insert(ByteString key, MessageLite value) {
-        writes.add(new Write(key, value, true));
+        writes.add(new Write(key, value, Kind.INSERT, false));
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
-        writes.add(new Write(key, value, false));
+        writes.add(new Write(key, value, Kind.PUT, true));
         uncommittedRows.put(key, value);
     }
 
     @Override
     public void delete(ByteString key) {
-        writes.add(new Write(key, null, false));
+        writes.add(new Write(key, null, Kind.PUT, false));
     }
 
     @Override
@@ -95,14 +109,16 @@ public final class PendingEntry implements Transaction {
         for (Write write : writes) {
             if (write.value == null) {
                 store.delete(write.key);
-            } else if (write.insert) {
+            } else if (write.kind == Kind.APPEND) {
+                store.append(write.key, write.value);
+            } else if (write.kind == Kind.INSERT) {
                 store.insert(write.key, write.value);
             } else {
                 store.put(write.key, write.value);
-                // By identity: a later entry may have written an equal value, with another one in between.
-                if (uncommittedRows.get(write.key) == write.value) {
-                    uncommittedRows.remove(write.key);
-                }
+            }
+            // By identity: a later entry may have written an equal value, with another one in between.
+            if (write.visible && uncommittedRows.get(write.key) == write.value) {
+                uncommittedRows.remove(write.key);
             }
         }
         committed = true;

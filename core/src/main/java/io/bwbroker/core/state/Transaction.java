@@ -6,6 +6,9 @@ import io.bwbroker.core.store.KeyValueStore;
 
 /** Receives the effects of applied records. */
 interface Transaction {
+    /** As {@link KeyValueStore#append}. Only a {@code visible} row can be looked up before it is committed. */
+    void append(ByteString key, MessageLite value, boolean visible);
+
     void insert(ByteString key, MessageLite value);
 
     void put(ByteString key, MessageLite value);
@@ -20,6 +23,11 @@ interface Transaction {
 
     /** For records that are already committed. */
     record Direct(KeyValueStore store) implements Transaction {
+        @Override
+        public void append(ByteString key, MessageLite value, boolean visible) {
+            store.append(key, value);
+        }
+
         @Override
         public void insert(ByteString key, MessageLite value) {
             store.insert(key, value);

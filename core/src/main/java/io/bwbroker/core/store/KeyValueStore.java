@@ -8,6 +8,11 @@ import com.google.protobuf.MessageLite;
  * while it restores, so a scan may be slow.
  */
 public interface KeyValueStore extends KeyValueView {
+    /** Writes a key that has never been written and is expected to last, so that a store may serialize the row at once. */
+    default void append(ByteString key, MessageLite value) {
+        insert(key, value);
+    }
+
     /** Writes a key that is absent, so that a store that buffers writes may cancel it against a later delete. */
     void insert(ByteString key, MessageLite value);
 

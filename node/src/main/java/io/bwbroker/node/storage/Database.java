@@ -52,6 +52,11 @@ final class Database implements AutoCloseable {
     }
 
     interface BatchContent {
+        /** Returns the batch that {@link #addTo} completes. */
+        default WriteBatch createBatch() {
+            return new WriteBatch();
+        }
+
         void addTo(WriteBatch batch) throws RocksDBException;
     }
 
@@ -107,7 +112,7 @@ final class Database implements AutoCloseable {
                 .putInt(position.term())
                 .array();
         callNative(() -> {
-            try (WriteBatch batch = new WriteBatch();
+            try (WriteBatch batch = content.createBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
                 content.addTo(batch);
                 batch.put(POSITION_KEY, positionValue);

@@ -26,11 +26,11 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private final Database database;
     private final Snapshot snapshot;
-    private final List<Map<ByteString, WriteBuffer.Change>> overlays;
+    private final List<WriteBuffer> overlays;
     private final LogPosition position;
 
     /** {@code overlays} are ordered from oldest to newest, and are never changed. */
-    RocksSnapshot(Database database, List<Map<ByteString, WriteBuffer.Change>> overlays, LogPosition position) {
+    RocksSnapshot(Database database, List<WriteBuffer> overlays, LogPosition position) {
         this.database = database;
         this.snapshot = database.createSnapshot();
         this.overlays = overlays;
@@ -43,16 +43,22 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
-    public <T extends MessageLite> @Nullable T get(ByteString key, Parser<T> parser) {
-        for (Map<ByteString, WriteBuffer.Change> overlay : overlays.reversed()) {
-            WriteBuffer.Change change = overlay.get(key);
+    public synchronized <T extends MessageLite> @Nullable T get(ByteString key, Parser<T> parser) {
+        for (WriteBuffer overlay : overlays.reversed()) {
+            WriteBuffer.Change change = overlay.findChange(key);
             if (change != null) {
-                return (T) change.value();
+                return parseChange(database, change, parser);
             }
         }
         byte[] value = database.lookUp(key.toByteArray(), snapshot).value();
         return value == null ? null : parseValue(database, value, parser);
+    }
+
+    @SuppressWarnings("unchecked")
+    static <T extends MessageLite> @Nullable T parseChange(
+            Database database, WriteBuffer.Change change, Parser<T> parser) {
+        ByteString value = change.serializedValue();
+        return value == null ? (T) change.message() : parseValue(database, value.toByteArray(), parser);
     }
 
     static <T extends MessageLite> T parseValue(Database database, byte[] value, Parser<T> parser) {
@@ -108,8 +114,8 @@ final class RocksSnapshot implements StoreSnapshot {
             if (storedRow != null && Arrays.equals(storedRow.key(), change.getKey())) {
                 storedRow = storedRows.readNext();
             }
-            MessageLite value = change.getValue().value();
-            Row changedRow = value == null ? null : new Row(change.getKey(), value.toByteArray());
+            byte[] value = change.getValue().toByteArray();
+            Row changedRow = value == null ? null : new Row(change.getKey(), value);
             if (changedRow != null && !visitor.test(changedRow)) {
                 return changedRow;
             }
@@ -119,8 +125,8 @@ final class RocksSnapshot implements StoreSnapshot {
 
     private Deque<Map.Entry<byte[], WriteBuffer.Change>> sortChanges(byte[] fromKey, byte[] toKey) {
         NavigableMap<byte[], WriteBuffer.Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-        for (Map<ByteString, WriteBuffer.Change> overlay : overlays) {
-            overlay.forEach((key, change) -> {
+        for (WriteBuffer overlay : overlays) {
+            overlay.visitChanges((key, change) -> {
                 byte[] keyBytes = key.toByteArray();
                 if (Arrays.compareUnsigned(keyBytes, fromKey) >= 0 && Arrays.compareUnsigned(keyBytes, toKey) < 0) {
                     changes.put(keyBytes, change);

@@ -5,9 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    private static final long BATCH_BYTES = 256 << 10;
+    private static final long BATCH_BYTES = 192 << 10;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -69,11 +67,10 @@ public final class RocksStore implements ReplicaStore {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public <T extends MessageLite> @Nullable T get(ByteString key, Parser<T> parser) {
         WriteBuffer.Change change = findChange(key);
         if (change != null) {
-            return (T) change.value();
+            return RocksSnapshot.parseChange(database, change, parser);
         }
         Database.Lookup result = lookUpInMemory(key);
         byte[] value = (result != null ? result : database.lookUp(key.toByteArray())).value();
@@ -87,9 +84,9 @@ public final class RocksStore implements ReplicaStore {
 
     private WriteBuffer.@Nullable Change findChange(ByteString key) {
         failureLatch.throwIfFailed();
-        WriteBuffer.Change change = buffer.getChange(key);
+        WriteBuffer.Change change = buffer.findChange(key);
         for (int i = queuedBatches.size() - 1; change == null && i >= 0; i--) {
-            change = queuedBatches.get(i).buffer().getChange(key);
+            change = queuedBatches.get(i).buffer().findChange(key);
         }
         return change;
     }
@@ -120,6 +117,12 @@ public final class RocksStore implements ReplicaStore {
     }
 
     @Override
+    public void append(ByteString key, MessageLite value) {
+        buffer.appendRow(key, value);
+        markWritten();
+    }
+
+    @Override
     public void insert(ByteString key, MessageLite value) {
         addChange(key, value, true);
     }
@@ -136,6 +139,10 @@ public final class RocksStore implements ReplicaStore {
 
     private void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
         buffer.addChange(key, value, insert);
+        markWritten();
+    }
+
+    private void markWritten() {
         hasUnmarkedWrites = true;
         lastLookup = null;
     }
@@ -225,9 +232,9 @@ public final class RocksStore implements ReplicaStore {
     @Override
     public StoreSnapshot openSnapshot() {
         failureLatch.throwIfFailed();
-        List<Map<ByteString, WriteBuffer.Change>> overlays = new ArrayList<>();
-        queuedBatches.forEach(batch -> overlays.add(batch.buffer().getChanges()));
-        overlays.add(new HashMap<>(buffer.getChanges()));
+        List<WriteBuffer> overlays = new ArrayList<>();
+        queuedBatches.forEach(batch -> overlays.add(batch.buffer().createView()));
+        overlays.add(buffer.createView());
         return new RocksSnapshot(database, overlays, appliedPosition);
     }
 

@@ -4,51 +4,107 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** The net effect of a run of writes, as message objects. Other threads may read it once it is no longer changed. */
+/**
+ * The net effect of a run of writes. Appended rows are serialized at once. Other changes, which are often replaced or
+ * cancelled soon, stay message objects and take precedence. The writer's thread may read a buffer that no longer changes.
+ */
 final class WriteBuffer implements Database.BatchContent {
     private static final int CHANGE_OVERHEAD_BYTES = 96;
 
-    /** {@code value} is null for a deletion. {@code inserted} means that the key was absent before this buffer. */
-    record Change(@Nullable MessageLite value, boolean inserted, int size) {}
+    /** The latest value of a key, in one of two forms. Both are null for a deletion. */
+    record Change(@Nullable MessageLite message, @Nullable ByteString serializedValue) {
+        byte @Nullable [] toByteArray() {
+            if (message != null) {
+                return message.toByteArray();
+            }
+            return serializedValue == null ? null : serializedValue.toByteArray();
+        }
+    }
 
-    private final Map<ByteString, Change> changes = new HashMap<>();
-    private long byteCount;
+    /** {@code value} is null for a deletion. {@code inserted} means that the key was absent before this buffer. */
+    private record Update(@Nullable MessageLite value, boolean inserted, int size) {}
+
+    private final SerializedRows appendedRows;
+    private final Map<ByteString, Update> updates;
+
+    /** Built on demand, because a follower looks nothing up. */
+    private final Map<ByteString, ByteString> appendedValues = new HashMap<>();
+
+    private final BiConsumer<ByteString, ByteString> indexer = appendedValues::put;
+    private int indexedBytes;
+    private long updateBytes;
+
+    WriteBuffer() {
+        this(new SerializedRows(), new HashMap<>());
+    }
+
+    private WriteBuffer(SerializedRows appendedRows, Map<ByteString, Update> updates) {
+        this.appendedRows = appendedRows;
+        this.updates = updates;
+    }
+
+    /** Returns the present changes, for reading on one other thread at a time. */
+    WriteBuffer createView() {
+        return new WriteBuffer(appendedRows.createView(), new HashMap<>(updates));
+    }
 
     @Nullable
-    Change getChange(ByteString key) {
-        return changes.get(key);
+    Change findChange(ByteString key) {
+        Update update = updates.get(key);
+        if (update != null) {
+            return new Change(update.value(), null);
+        }
+        if (indexedBytes < appendedRows.getByteCount()) {
+            appendedRows.visitRows(indexedBytes, indexer);
+            indexedBytes = appendedRows.getByteCount();
+        }
+        ByteString value = appendedValues.get(key);
+        return value == null ? null : new Change(null, value);
     }
 
-    Map<ByteString, Change> getChanges() {
-        return changes;
+    /** A later change of a key replaces an earlier one. */
+    void visitChanges(BiConsumer<ByteString, Change> visitor) {
+        appendedRows.visitRows(0, (key, value) -> visitor.accept(key, new Change(null, value)));
+        updates.forEach((key, update) -> visitor.accept(key, new Change(update.value(), null)));
     }
 
-    /** Returns the serialized size of the changes, plus a fixed overhead for each. */
+    /** Returns the serialized size of the changes, plus a fixed overhead for each message object. */
     long getByteCount() {
-        return byteCount;
+        return appendedRows.getByteCount() + updateBytes;
+    }
+
+    /** {@code key} has never been written. */
+    void appendRow(ByteString key, MessageLite value) {
+        appendedRows.addRow(key, value);
     }
 
     /** Records a write, or a deletion if {@code value} is null. {@code insert} declares that the key is absent. */
     void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
-        Change previous = changes.get(key);
+        Update previous = updates.get(key);
         boolean inserted = previous == null ? insert : previous.inserted();
-        byteCount -= previous == null ? 0 : previous.size();
+        updateBytes -= previous == null ? 0 : previous.size();
         if (value == null && inserted) {
-            changes.remove(key);
+            updates.remove(key);
             return;
         }
         int size = CHANGE_OVERHEAD_BYTES + key.size() + (value == null ? 0 : value.getSerializedSize());
-        changes.put(key, new Change(value, inserted, size));
-        byteCount += size;
+        updates.put(key, new Update(value, inserted, size));
+        updateBytes += size;
+    }
+
+    @Override
+    public WriteBatch createBatch() {
+        return appendedRows.createBatch();
     }
 
     @Override
     public void addTo(WriteBatch batch) throws RocksDBException {
-        for (Map.Entry<ByteString, Change> entry : changes.entrySet()) {
+        for (Map.Entry<ByteString, Update> entry : updates.entrySet()) {
             MessageLite value = entry.getValue().value();
             if (value == null) {
                 batch.delete(entry.getKey().toByteArray());

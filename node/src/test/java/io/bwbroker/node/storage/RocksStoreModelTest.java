@@ -9,10 +9,12 @@ import io.bwbroker.core.store.StoreKeys.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -30,11 +32,12 @@ class RocksStoreModelTest {
         NavigableMap<Integer, StringValue> model = new TreeMap<>();
         Map<Long, NavigableMap<Integer, StringValue>> modelByOffset = new HashMap<>(Map.of(0L, new TreeMap<>()));
         Map<StoreSnapshot, NavigableMap<Integer, StringValue>> snapshots = new HashMap<>();
+        Set<Integer> writtenIndexes = new HashSet<>();
         long flushedOffset = 0;
         try (TestDirectory directory = TestDirectory.create()) {
             RocksStore store = RocksStore.open(directory.path(), stateThread);
             for (long offset = 1; offset <= 150; offset++) {
-                writeRandomly(store, model, random);
+                writeRandomly(store, model, writtenIndexes, random);
                 checkView(store, model, random);
                 if (random.nextInt(10) == 0) {
                     snapshots.put(store.openSnapshot(), new TreeMap<>(model));
@@ -66,13 +69,17 @@ class RocksStoreModelTest {
         }
     }
 
-    private static void writeRandomly(RocksStore store, Map<Integer, StringValue> model, Random random) {
+    private static void writeRandomly(
+            RocksStore store, Map<Integer, StringValue> model, Set<Integer> writtenIndexes, Random random) {
         for (int remaining = random.nextInt(100); remaining > 0; remaining--) {
             int index = random.nextInt(random.nextBoolean() ? 10 : KEY_COUNT);
             ByteString key = Table.HOLD.createKey(index);
             StringValue value = StringValue.of(String.valueOf(random.nextInt()).repeat(random.nextInt(4) * 200));
             store.isResident(key);
-            if (random.nextInt(3) == 0) {
+            if (writtenIndexes.add(index) && random.nextInt(4) != 0) {
+                model.put(index, value);
+                store.append(key, value);
+            } else if (random.nextInt(3) == 0) {
                 model.remove(index);
                 store.delete(key);
             } else if (model.put(index, value) == null && random.nextBoolean()) {
