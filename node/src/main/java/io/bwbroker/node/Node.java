@@ -131,21 +131,26 @@ final class Node {
     }
 
     void run() {
-        Neighbours neighbours = peers.getNeighbours();
         while (running) {
-            broker.runTimers();
-            // Signals that are forwarded at once leave before the log is touched.
-            neighbours.flush();
-            long delayNanos = replica.poll();
-            neighbours.flush();
-            delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(broker.getTimerDelayMs()));
-            if (delayNanos <= 0) {
-                eventLoop.runNow();
-            } else {
-                eventLoop.run(delayNanos);
-            }
+            runIteration();
         }
         close();
+    }
+
+    /** A method of its own, because the JVM interprets a running loop for 60,000 iterations before it compiles it. */
+    private void runIteration() {
+        Neighbours neighbours = peers.getNeighbours();
+        broker.runTimers();
+        // Signals that are forwarded at once leave before the log is touched.
+        neighbours.flush();
+        long delayNanos = replica.poll();
+        neighbours.flush();
+        delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(broker.getTimerDelayMs()));
+        if (delayNanos <= 0) {
+            eventLoop.runNow();
+        } else {
+            eventLoop.run(delayNanos);
+        }
     }
 
     /** Hands leadership over and ends {@link #run}. Called on any other thread, it returns once the node is closed. */

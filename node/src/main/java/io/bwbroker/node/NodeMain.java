@@ -1,6 +1,7 @@
 package io.bwbroker.node;
 
 import io.bwbroker.node.config.NodeConfigFile;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -15,6 +16,12 @@ public final class NodeMain {
 
     public static void main(String[] arguments) {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> stopOnFatalError(failure));
+        // Netty looks up its thread-local state in every iteration of the event loop, which this class makes a field
+        // access.
+        new FastThreadLocalThread(() -> runNode(arguments), "state").start();
+    }
+
+    private static void runNode(String[] arguments) {
         Node node;
         try {
             if (arguments.length != 1) {

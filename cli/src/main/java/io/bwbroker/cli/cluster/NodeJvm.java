@@ -34,12 +34,11 @@ public final class NodeJvm {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
-            // Compiles after 8 calls rather than 200, so that a cold node leaves the interpreter within a few setups.
-            "-XX:Tier0InvokeNotifyFreqLog=3",
-            "-XX:Tier0BackedgeNotifyFreqLog=7",
-            "-XX:Tier3InvocationThreshold=8",
-            "-XX:Tier3MinInvocationThreshold=4",
-            "-XX:Tier3CompileThreshold=200",
+            // A node wakes up with an empty TLB.
+            "-XX:+UseTransparentHugePages",
+            "-Dio.netty.leakDetection.level=disabled",
+            // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
+            "-XX:Tier3BackEdgeThreshold=1000",
             // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
             "-XX:TieredCompileTaskTimeout=600000",
             // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
@@ -69,11 +68,9 @@ public final class NodeJvm {
         commandPrefix.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS));
     }
 
-    /** The JVM writes {@code cacheFile} when it exits. It omits method profiles, which only C2 would use. */
+    /** The JVM writes {@code cacheFile} when it exits. A node compiles the methods that it names before their first call. */
     static NodeJvm createRecording(Installation installation, Path cacheFile) {
-        return new NodeJvm(
-                installation,
-                List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"));
+        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
