@@ -9,19 +9,16 @@ final class EntryProposer {
     /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
     private static final long TRANSFER_TIMEOUT_MS = 200;
 
-    private static final double UNCONTENDED_ROUND_MS = 2.5;
-
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
     private final EntryApplier applier;
     private final StateMachine stateMachine;
+    private final Pacer pacer;
     private int leadingTerm = NOT_LEADING;
     private long lastProposalMs;
     private boolean roundInProgress;
-    /** The time from a proposal to its commit. */
-    private double smoothedRoundMs;
 
     private long pauseEndMs;
 
@@ -45,6 +42,7 @@ final class EntryProposer {
         this.engine = engine;
         this.applier = applier;
         this.stateMachine = stateMachine;
+        pacer = new Pacer(options);
     }
 
     boolean isLeading() {
@@ -90,10 +88,8 @@ final class EntryProposer {
         long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
         if (roundInProgress && inFlightCount == 0) {
             roundInProgress = false;
-            // The limit keeps one stall from slowing the entries after it.
-            smoothedRoundMs +=
-                    (Math.min((double) (nowMs - lastProposalMs), 1.5 * smoothedRoundMs + 1) - smoothedRoundMs) / 8;
-            pauseEndMs = nowMs + computePauseMs();
+            pacer.recordRound(nowMs - lastProposalMs);
+            pauseEndMs = nowMs + pacer.computePauseMs();
         }
         if (isTransferring()) {
             if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
@@ -128,14 +124,5 @@ final class EntryProposer {
         applier.addProposal(leadingTerm, entry);
         engine.appendRecord(entry);
         return stateMachine.getUrgency() == StateMachine.Urgency.NONE ? ReplicaClock.NO_DEADLINE_MS : 0;
-    }
-
-    /**
-     * A slow round means that the disk or the processors are contended. A pause in proportion to it makes entries fewer
-     * and larger then, and costs an uncontended group next to nothing. See journal/pacing.md.
-     */
-    private long computePauseMs() {
-        long pauseMs = (long) ((smoothedRoundMs - UNCONTENDED_ROUND_MS) * options.pacingPercent() / 100);
-        return Math.clamp(pauseMs, 0, options.maxPacingPauseMs());
     }
 }
