@@ -45,7 +45,9 @@ final class AotTraining {
             """;
 
     private static final int FEEDS_PER_ROLE = 1_000;
-    private static final int FEED_CONCURRENCY = 50;
+    
+/** Low, so that the code that runs once per entry or per read is as frequent as the code that runs per setup. */
+private static final int FEED_CONCURRENCY = 4;
     private static final int MAX_ELECTION_COUNT = 20;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
 

@@ -37,7 +37,10 @@ public final class NodeJvm {
             // A node wakes up with an empty TLB.
             "-XX:+UseTransparentHugePages",
             "-Dio.netty.leakDetection.level=disabled",
-            // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
+            // A method that the training compiled is compiled after 4 calls. Others wait for the default of 200.
+"-XX:Tier0InvokeNotifyFreqLog=2",
+"-XX:Tier0BackedgeNotifyFreqLog=7",
+// The loops of executors would otherwise be interpreted for their first 60,000 tasks.
             "-XX:Tier3BackEdgeThreshold=1000",
             // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
             "-XX:TieredCompileTaskTimeout=600000",
@@ -68,9 +71,9 @@ public final class NodeJvm {
         commandPrefix.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS));
     }
 
-    /** The JVM writes {@code cacheFile} when it exits. A node compiles the methods that it names before their first call. */
+    /** The JVM writes {@code cacheFile} when it exits. The cache also lists the methods that were compiled, and the thresholds select those that the load runs. */
     static NodeJvm createRecording(Installation installation, Path cacheFile) {
-        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile));
+        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:Tier3LoadFeedback=1000", "-XX:Tier3InvocationThreshold=500", "-XX:Tier3MinInvocationThreshold=300", "-XX:Tier3CompileThreshold=20000"));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */

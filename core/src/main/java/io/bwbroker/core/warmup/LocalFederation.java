@@ -1,5 +1,7 @@
 package io.bwbroker.core.warmup;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.Broker;
 import io.bwbroker.core.BrokerOptions;
@@ -45,7 +47,7 @@ public final class LocalFederation {
             Broker leader = createBroker(descriptor.getId(), config, new MemoryStore());
             leader.onLeadershipGained(1);
             new Topology(directory).getNeighbours(descriptor.getId()).forEach(leader::onNeighbourConnected);
-            MemoryStore followerStore = new MemoryStore();
+            MemoryStore followerStore = new SerializingStore();
             domains.put(
                     descriptor.getId(),
                     new Domain(leader, createBroker(descriptor.getId(), config, followerStore), followerStore));
@@ -104,7 +106,16 @@ public final class LocalFederation {
         } while (!deliveries.isEmpty());
     }
 
-    private final class Environment extends SimulatedEnvironment {
+    /** Serializes rows as a node's store does. */
+private static final class SerializingStore extends MemoryStore {
+@Override
+public void append(ByteString key, MessageLite value) {
+ try { super.append(key, value.getParserForType().parseFrom(value.toByteArray())); }
+ catch (InvalidProtocolBufferException e) { throw new UncheckedIOException(e); }
+}
+}
+
+private final class Environment extends SimulatedEnvironment {
         private final String domainId;
 
         Environment(String domainId) {
