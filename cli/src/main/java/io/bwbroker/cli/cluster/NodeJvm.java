@@ -73,7 +73,7 @@ public final class NodeJvm {
 
     /** The JVM writes {@code cacheFile} when it exits. The cache also lists the methods that were compiled, and the thresholds select those that the load runs. */
     static NodeJvm createRecording(Installation installation, Path cacheFile) {
-        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:Tier3LoadFeedback=1000", "-XX:Tier3InvocationThreshold=500", "-XX:Tier3MinInvocationThreshold=300", "-XX:Tier3CompileThreshold=20000"));
+        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:Tier3LoadFeedback=1000", "-XX:Tier3InvocationThreshold=400", "-XX:Tier3MinInvocationThreshold=300", "-XX:Tier3CompileThreshold=20000"));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
