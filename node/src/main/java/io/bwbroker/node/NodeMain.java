@@ -14,11 +14,14 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    public static void main(String[] arguments) {
+    /** Returns only after the node has stopped, because {@code bwbroker node} then exits. */
+    public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> stopOnFatalError(failure));
         // Netty looks up its thread-local state in every iteration of the event loop, which this class makes a field
         // access.
-        new FastThreadLocalThread(() -> runNode(arguments), "state").start();
+        Thread stateThread = new FastThreadLocalThread(() -> runNode(arguments), "state");
+        stateThread.start();
+        stateThread.join();
     }
 
     private static void runNode(String[] arguments) {
