@@ -45,13 +45,13 @@ final class AotTraining {
             """;
 
     private static final int FEEDS_PER_ROLE = 1_500;
-    
-/** Low, so that the code that runs once per entry or per read is as frequent as the code that runs per setup. */
-private static final int FEED_CONCURRENCY = 4;
-    /** Above the recording JVM's compile threshold, so that both HTTP versions and forwarding count as hot code. */
-private static final int DIRECT_SETUP_COUNT = 600;
 
-private static final int MAX_ELECTION_COUNT = 20;
+    /** Low, so that the code that runs once per entry or per read is as frequent as the code that runs per setup. */
+    private static final int FEED_CONCURRENCY = 4;
+    /** Above the recording JVM's compile threshold, so that both HTTP versions and forwarding count as hot code. */
+    private static final int DIRECT_SETUP_COUNT = 600;
+
+    private static final int MAX_ELECTION_COUNT = 20;
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
 
     private enum Role {
@@ -129,8 +129,10 @@ private static final int MAX_ELECTION_COUNT = 20;
                     .sslContext(connection.createEndpoint(domain).createSslContext())
                     .build()) {
                 String path = "/v1/reservations/" + role + "-" + version;
-                for (int index = 0; index < DIRECT_SETUP_COUNT; index++) { sendCall(client, "PUT", path + index, customerToken, body); }
-sendCall(client, "PUT", path, customerToken, body);
+                for (int index = 0; index < DIRECT_SETUP_COUNT; index++) {
+                    sendCall(client, "PUT", path + index, customerToken, body);
+                }
+                sendCall(client, "PUT", path, customerToken, body);
                 sendCall(client, "GET", path, customerToken, "");
                 sendCall(client, "DELETE", path, customerToken, "");
                 sendCall(client, "GET", "/v1/domain/charges", domain.operatorToken(), "");

@@ -69,7 +69,10 @@ final class ClusterInitializer {
             checkNothingIsOverwritten();
             Files.writeString(marker, Files.exists(directory.getTopologyFile()) ? "" : "topology");
             try {
-                writeFiles(jvm);
+                writeFiles(jvm.withPacing(membersByDomain.values().stream()
+                        .flatMap(List::stream)
+                        .map(Member::host)
+                        .toList()));
             } finally {
                 deletePartialOutput();
             }

@@ -55,7 +55,12 @@ public final class LocalCluster implements AutoCloseable {
     LocalCluster(ClusterDirectory directory, NodeJvm jvm) throws IOException {
         this.directory = directory;
         List<Domain> domains = new ArrayList<>();
-        for (Domain stored : directory.readManifest().domains()) {
+        List<Domain> storedDomains = directory.readManifest().domains();
+        NodeJvm pacedJvm = jvm.withPacing(storedDomains.stream()
+                .flatMap(domain -> domain.nodes().stream())
+                .map(Node::host)
+                .toList());
+        for (Domain stored : storedDomains) {
             Domain domain = new Domain(
                     stored.id(),
                     directory.getDomain(stored.id()).getCaFile().toString(),
@@ -63,7 +68,7 @@ public final class LocalCluster implements AutoCloseable {
                     stored.customerTokens(),
                     stored.sites(),
                     stored.nodes().stream()
-                            .map(node -> directory.describeNode(stored.id(), node.id(), jvm))
+                            .map(node -> directory.describeNode(stored.id(), node.id(), pacedJvm))
                             .toList());
             domains.add(domain);
             probesByDomain.put(domain.id(), new DomainProbe(directory, domain));

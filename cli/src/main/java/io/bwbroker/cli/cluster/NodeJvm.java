@@ -2,6 +2,8 @@ package io.bwbroker.cli.cluster;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,9 +40,9 @@ public final class NodeJvm {
             "-XX:+UseTransparentHugePages",
             "-Dio.netty.leakDetection.level=disabled",
             // A method that the training compiled is compiled after 4 calls. Others wait for the default of 200.
-"-XX:Tier0InvokeNotifyFreqLog=2",
-"-XX:Tier0BackedgeNotifyFreqLog=7",
-// The loops of executors would otherwise be interpreted for their first 60,000 tasks.
+            "-XX:Tier0InvokeNotifyFreqLog=2",
+            "-XX:Tier0BackedgeNotifyFreqLog=7",
+            // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
             "-XX:Tier3BackEdgeThreshold=1000",
             // By default a queued method is dropped after 50 ms without a call, which undoes the warm-up.
             "-XX:TieredCompileTaskTimeout=600000",
@@ -48,14 +50,20 @@ public final class NodeJvm {
             "-Dbwbroker.trimHeap=true",
             "-XX:-ShrinkHeapInSteps",
             "-Xms80m",
-            "-Xmn14m",
+            "-Xmn12m",
             "-XX:MaxTenuringThreshold=1",
             "-Xmx512m");
 
     private static final List<String> DEDICATED_MACHINE_FLAGS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");
 
-    private final List<String> commandPrefix = new ArrayList<>();
+    /** An entry costs each of its nodes about 0.45 ms of CPU, so this keeps replication to a third of the processors. */
+    private static final double ENTRY_INTERVAL_MS_PER_NODE_AND_CORE = 1.35;
+
+    private static final int MAX_ENTRY_INTERVAL_MS = 10;
+
+    private final Installation installation;
+    private final List<String> extraFlags;
 
     /** Uses the AOT cache of {@code installation} if it exists, and the flags in {@code BWBROKER_NODE_OPTS}. */
     NodeJvm(Installation installation) {
@@ -63,17 +71,39 @@ public final class NodeJvm {
     }
 
     private NodeJvm(Installation installation, List<String> extraFlags) {
-        commandPrefix.add(installation.getJavaExecutable().toString());
-        commandPrefix.addAll(COMMON_FLAGS);
-        commandPrefix.addAll(SHARED_MACHINE_FLAGS);
-        commandPrefix.add("-Djava.library.path=" + installation.getNativeDirectory());
-        commandPrefix.addAll(extraFlags);
-        commandPrefix.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS));
+        this.installation = installation;
+        this.extraFlags = extraFlags;
+    }
+
+    /** Returns these settings with pacing for the fullest machine. {@code hosts} has one element for each node. */
+    NodeJvm withPacing(List<String> hosts) {
+        int intervalMs = computeEntryIntervalMs(hosts, Runtime.getRuntime().availableProcessors());
+        return new NodeJvm(
+                installation,
+                Stream.concat(Stream.of("-Dbwbroker.minEntryIntervalMs=" + intervalMs), extraFlags.stream())
+                        .toList());
+    }
+
+    static int computeEntryIntervalMs(List<String> hosts, int coreCount) {
+        Multiset<String> machines = HashMultiset.create();
+        hosts.forEach(host -> machines.add(host.startsWith("127.") ? "localhost" : host));
+        int nodeCount = machines.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElse(0);
+        return Math.min(MAX_ENTRY_INTERVAL_MS, (int) (ENTRY_INTERVAL_MS_PER_NODE_AND_CORE * nodeCount / coreCount));
     }
 
     /** The JVM writes {@code cacheFile} when it exits. The cache also lists the methods that were compiled, and the thresholds select those that the load runs. */
     static NodeJvm createRecording(Installation installation, Path cacheFile) {
-        return new NodeJvm(installation, List.of("-XX:AOTCacheOutput=" + cacheFile, "-XX:Tier3LoadFeedback=1000", "-XX:Tier3InvocationThreshold=400", "-XX:Tier3MinInvocationThreshold=300", "-XX:Tier3CompileThreshold=20000"));
+        return new NodeJvm(
+                installation,
+                List.of(
+                        "-XX:AOTCacheOutput=" + cacheFile,
+                        "-XX:Tier3LoadFeedback=1000",
+                        "-XX:Tier3InvocationThreshold=400",
+                        "-XX:Tier3MinInvocationThreshold=300",
+                        "-XX:Tier3CompileThreshold=20000"));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
@@ -83,8 +113,14 @@ public final class NodeJvm {
     }
 
     List<String> createCommand(Path configFile) {
-        return Stream.concat(commandPrefix.stream(), Stream.of(configFile.toString()))
-                .toList();
+        List<String> command = new ArrayList<>();
+        command.add(installation.getJavaExecutable().toString());
+        command.addAll(COMMON_FLAGS);
+        command.addAll(SHARED_MACHINE_FLAGS);
+        command.add("-Djava.library.path=" + installation.getNativeDirectory());
+        command.addAll(extraFlags);
+        command.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS, configFile.toString()));
+        return List.copyOf(command);
     }
 
     private static List<String> listDefaultFlags(Installation installation) {

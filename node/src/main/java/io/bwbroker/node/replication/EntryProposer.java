@@ -17,10 +17,8 @@ final class EntryProposer {
     private final StateMachine stateMachine;
     private final Pacer pacer;
     private int leadingTerm = NOT_LEADING;
-    private long lastProposalMs;
-    private boolean roundInProgress;
 
-    private long pauseEndMs;
+    private boolean roundInProgress;
 
     /** Since when the state machine has had unproposed records, or 0. */
     private long deferredSinceMs;
@@ -88,8 +86,7 @@ final class EntryProposer {
         long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
         if (roundInProgress && inFlightCount == 0) {
             roundInProgress = false;
-            pacer.recordRound(nowMs - lastProposalMs);
-            pauseEndMs = nowMs + pacer.computePauseMs();
+            pacer.recordCommit(nowMs);
         }
         if (isTransferring()) {
             if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
@@ -109,14 +106,14 @@ final class EntryProposer {
         if (inFlightCount >= options.maxInFlightEntries()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        long proposalTimeMs = Math.max(lastProposalMs + options.minEntryIntervalMs(), pauseEndMs);
+        long proposalTimeMs = pacer.getNextProposalMs();
         if (urgency == StateMachine.Urgency.DEFERRED) {
             proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
         }
         if (nowMs < proposalTimeMs) {
             return proposalTimeMs - nowMs;
         }
-        lastProposalMs = nowMs;
+        pacer.recordProposal(nowMs);
         deferredSinceMs = 0;
         proposedEntryCount++;
         roundInProgress = true;

@@ -11,7 +11,7 @@ import java.util.Properties;
  * @param electionTimeoutMs the minimum duration of an undecided election; the maximum is twice as long
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
- * @param minEntryIntervalMs the minimum time between two proposed entries
+ * @param minEntryIntervalMs the minimum mean time between proposed entries
  * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond the fastest
  * @param maxPacingPauseMs the limit of that pause
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
@@ -68,13 +68,16 @@ public record ReplicaOptions(
         int heartbeatIntervalMs = settings.readInteger("heartbeatIntervalMs", 180);
         return new ReplicaOptions(
                 heartbeatIntervalMs,
-                settings.readInteger("fetchTimeoutMs", 550),
+                settings.readInteger("fetchTimeoutMs", 450),
                 settings.readInteger("electionTimeoutMs", 200),
                 settings.readBoolean("electOnDisconnect", true),
                 settings.readInteger("maxInFlightEntries", 1),
+                // Lowers latency where many nodes share the processors, and raises it on machines of their own.
+                // `cluster up`
+                // sets it from the number of nodes per core. See journal/pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
                 settings.readInteger("pacingPercent", 300),
-                settings.readInteger("maxPacingPauseMs", 10),
+                settings.readInteger("maxPacingPauseMs", 25),
                 settings.readInteger("deferredEntryDelayMs", 50),
                 settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
                 settings.readInteger("promotionDelayMs", 25),

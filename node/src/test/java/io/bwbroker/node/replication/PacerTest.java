@@ -2,36 +2,51 @@ package io.bwbroker.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
-    private final Pacer pacer = new Pacer(ReplicaOptions.DEFAULT);
+    private Pacer pacer = new Pacer(ReplicaOptions.DEFAULT);
+    private long nowMs = 1000;
 
-    private void recordRounds(long roundMs) {
-        for (int i = 0; i < 100; i++) {
-            pacer.recordRound(roundMs);
+    /** Proposes each entry as early as allowed, and returns the delay after the last one. */
+    private long runRounds(int roundCount, long roundMs) {
+        for (int i = 0; i < roundCount; i++) {
+            nowMs = Math.max(nowMs, pacer.getNextProposalMs());
+            pacer.recordProposal(nowMs);
+            nowMs += roundMs;
+            pacer.recordCommit(nowMs);
         }
+        return Math.max(0, pacer.getNextProposalMs() - nowMs);
     }
 
     @Test
     void distantGroupDoesNotPause() {
-        recordRounds(40);
-        assertThat(pacer.computePauseMs()).isZero();
+        assertThat(runRounds(100, 40)).isZero();
     }
 
     @Test
     void pausesWhileRoundsExceedTheFastest() {
-        recordRounds(1);
-        recordRounds(40);
-        assertThat(pacer.computePauseMs()).isEqualTo(ReplicaOptions.DEFAULT.maxPacingPauseMs());
-        recordRounds(2);
-        assertThat(pacer.computePauseMs()).isZero();
+        runRounds(1, 1);
+        assertThat(runRounds(100, 40)).isEqualTo(ReplicaOptions.DEFAULT.maxPacingPauseMs());
+        assertThat(runRounds(100, 2)).isZero();
     }
 
     @Test
     void oneStallCausesNoPause() {
-        recordRounds(2);
-        pacer.recordRound(500);
-        assertThat(pacer.computePauseMs()).isZero();
+        runRounds(100, 2);
+        assertThat(runRounds(1, 500)).isZero();
+    }
+
+    @Test
+    void keepsTheIntervalFromTheThirdEntryAfterAnIdleTime() {
+        Properties properties = new Properties();
+        properties.setProperty("bwbroker.minEntryIntervalMs", "10");
+        pacer = new Pacer(ReplicaOptions.fromProperties(properties));
+        assertThat(runRounds(1, 2)).isZero();
+        assertThat(runRounds(1, 2)).isEqualTo(6);
+        assertThat(runRounds(50, 2)).isEqualTo(8);
+        nowMs += 100;
+        assertThat(runRounds(1, 2)).isZero();
     }
 }

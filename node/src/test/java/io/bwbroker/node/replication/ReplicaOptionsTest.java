@@ -12,7 +12,7 @@ class ReplicaOptionsTest {
         "bwbroker.minEntryIntervalMs, soon, is not an integer",
         "bwbroker.maxInFlightEntries, 0, is outside",
         "bwbroker.heartbeatIntervalMs, 400, is outside",
-        "bwbroker.electOnDisconnect, yes, is neither true nor false"
+        "bwbroker.electOnDisconnect, yes, is not true or false"
     })
     void invalidValueNamesItsKey(String key, String value, String expectedCause) {
         Properties properties = new Properties();

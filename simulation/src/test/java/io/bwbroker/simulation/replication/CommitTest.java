@@ -44,7 +44,8 @@ class CommitTest {
     @Test
     void minimumIntervalPacesEntries() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.createOptions("minEntryIntervalMs", 10));
-        assertThat(fixture.commitEntries(101)).isBetween(1000L, 1020L);
+        // The first two entries do not wait.
+        assertThat(fixture.commitEntries(102)).isBetween(1000L, 1020L);
     }
 
     @Test
