@@ -1,8 +1,8 @@
 package io.bwbroker.core.warmup;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.Broker;
 import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.Reply;
@@ -107,15 +107,18 @@ public final class LocalFederation {
     }
 
     /** Serializes rows as a node's store does. */
-private static final class SerializingStore extends MemoryStore {
-@Override
-public void append(ByteString key, MessageLite value) {
- try { super.append(key, value.getParserForType().parseFrom(value.toByteArray())); }
- catch (InvalidProtocolBufferException e) { throw new UncheckedIOException(e); }
-}
-}
+    private static final class SerializingStore extends MemoryStore {
+        @Override
+        public void append(ByteString key, MessageLite value) {
+            try {
+                super.append(key, value.getParserForType().parseFrom(value.toByteArray()));
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
 
-private final class Environment extends SimulatedEnvironment {
+    private final class Environment extends SimulatedEnvironment {
         private final String domainId;
 
         Environment(String domainId) {
