@@ -1,5 +1,6 @@
 package io.bwbroker.node.replication.log;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,23 +15,28 @@ final class BatchIndex {
         final int epoch;
         final int size;
         final Location location;
-        byte @Nullable [] cachedBytes;
+        byte @Nullable [] unsyncedBytes;
+        private long cachePosition = RingBuffer.NO_POSITION;
 
-        Entry(RecordBatch batch, Location location, byte @Nullable [] cachedBytes) {
+        Entry(RecordBatch batch, Location location, byte @Nullable [] unsyncedBytes) {
             this.baseOffset = batch.baseOffset();
             this.endOffset = batch.nextOffset();
             this.epoch = batch.partitionLeaderEpoch();
             this.size = batch.sizeInBytes();
             this.location = location;
-            this.cachedBytes = cachedBytes;
+            this.unsyncedBytes = unsyncedBytes;
         }
     }
 
     private final List<Entry> entries = new ArrayList<>();
-    /** No entry before this index is cached. */
-    private int firstCachedIndex;
+    private final RingBuffer cache;
 
-    private long cachedByteCount;
+    /** No entry before this index has an array. */
+    private int firstUnsyncedIndex;
+
+    BatchIndex(int cacheBytes) {
+        cache = new RingBuffer(cacheBytes);
+    }
 
     int size() {
         return entries.size();
@@ -50,7 +56,6 @@ final class BatchIndex {
 
     void add(Entry entry) {
         entries.add(entry);
-        cachedByteCount += entry.cachedBytes == null ? 0 : entry.size;
     }
 
     /** Returns the index of the first entry that ends after {@code offset}, or {@link #size}. */
@@ -85,32 +90,38 @@ final class BatchIndex {
 
     /** Removes the entries that end after {@code offset}. */
     void removeAfter(long offset) {
-        removeRange(findByOffset(offset), entries.size());
-        firstCachedIndex = Math.min(firstCachedIndex, entries.size());
+        entries.subList(findByOffset(offset), entries.size()).clear();
+        firstUnsyncedIndex = Math.min(firstUnsyncedIndex, entries.size());
     }
 
     /** Removes the entries that end at or before {@code offset}. */
     void removeBefore(long offset) {
         int count = findByOffset(offset);
-        removeRange(0, count);
-        firstCachedIndex = Math.max(0, firstCachedIndex - count);
+        entries.subList(0, count).clear();
+        firstUnsyncedIndex = Math.max(0, firstUnsyncedIndex - count);
     }
 
-    private void removeRange(int fromIndex, int toIndex) {
-        List<Entry> range = entries.subList(fromIndex, toIndex);
-        range.forEach(this::evictEntry);
-        range.clear();
-    }
-
-    /** Evicts the oldest cached batches, but none beyond {@code durableEndOffset}: those exist only in memory. */
-    void trimCache(long maxBytes, long durableEndOffset) {
-        while (cachedByteCount > maxBytes && entries.get(firstCachedIndex).endOffset <= durableEndOffset) {
-            evictEntry(entries.get(firstCachedIndex++));
+    /** Moves the durable batches to the ring buffer. The others exist only in memory, so they keep their arrays. */
+    void cacheDurableBatches(long durableEndOffset) {
+        while (firstUnsyncedIndex < entries.size() && entries.get(firstUnsyncedIndex).endOffset <= durableEndOffset) {
+            Entry entry = entries.get(firstUnsyncedIndex++);
+            if (entry.unsyncedBytes != null) {
+                entry.cachePosition = cache.add(entry.unsyncedBytes);
+                entry.unsyncedBytes = null;
+            }
         }
     }
 
-    private void evictEntry(Entry entry) {
-        cachedByteCount -= entry.cachedBytes == null ? 0 : entry.size;
-        entry.cachedBytes = null;
+    boolean isInMemory(Entry entry) {
+        return entry.unsyncedBytes != null || cache.contains(entry.cachePosition);
+    }
+
+    /** {@code entry} must be in memory. */
+    void copyBatch(Entry entry, ByteBuffer target) {
+        if (entry.unsyncedBytes != null) {
+            target.put(entry.unsyncedBytes);
+        } else {
+            cache.copyTo(entry.cachePosition, entry.size, target);
+        }
     }
 }

@@ -13,7 +13,7 @@ record BatchReader(BatchIndex index, SegmentDirectory directory) {
     ByteBuffer readBatches(int firstIndex, long limitOffset, int maxBytes) throws IOException {
         BatchIndex.Entry first = index.get(firstIndex);
         long limitPosition =
-                first.cachedBytes == null ? first.location.getSectorPosition() + MAX_DISK_SPAN_BYTES : Long.MAX_VALUE;
+                index.isInMemory(first) ? Long.MAX_VALUE : first.location.getSectorPosition() + MAX_DISK_SPAN_BYTES;
         int endIndex = firstIndex + 1;
         int size = first.size;
         for (; endIndex < index.size(); endIndex++) {
@@ -25,8 +25,8 @@ record BatchReader(BatchIndex index, SegmentDirectory directory) {
             }
             size += entry.size;
         }
-        if (endIndex == firstIndex + 1 && first.cachedBytes != null) {
-            return ByteBuffer.wrap(first.cachedBytes);
+        if (endIndex == firstIndex + 1 && first.unsyncedBytes != null) {
+            return ByteBuffer.wrap(first.unsyncedBytes);
         }
         return concatenateBatches(firstIndex, endIndex, size);
     }
@@ -37,8 +37,8 @@ record BatchReader(BatchIndex index, SegmentDirectory directory) {
         for (int i = firstIndex; i < endIndex; i++) {
             BatchIndex.Entry entry = index.get(i);
             result.limit(result.position() + entry.size);
-            if (entry.cachedBytes != null) {
-                result.put(entry.cachedBytes);
+            if (index.isInMemory(entry)) {
+                index.copyBatch(entry, result);
                 continue;
             }
             reader = reader == null ? new SectorReader(directory) : reader;

@@ -23,17 +23,18 @@ final class LogRecovery {
 
     private final SegmentDirectory directory;
     private final SectorReader reader;
-    private final BatchIndex index = new BatchIndex();
+    private final BatchIndex index;
     private Checkpoint checkpoint = Checkpoint.EMPTY;
 
-    private LogRecovery(SegmentDirectory directory) {
+    private LogRecovery(SegmentDirectory directory, BatchIndex index) {
+        this.index = index;
         this.directory = directory;
         this.reader = new SectorReader(directory);
     }
 
     /** @throws CorruptDataException if the files are in a state that no crash can produce */
-    static Result recoverLog(SegmentDirectory directory) throws IOException {
-        return new LogRecovery(directory).replayFrames();
+    static Result recoverLog(SegmentDirectory directory, BatchIndex index) throws IOException {
+        return new LogRecovery(directory, index).replayFrames();
     }
 
     private Result replayFrames() throws IOException {

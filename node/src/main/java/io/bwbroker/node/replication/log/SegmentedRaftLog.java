@@ -44,7 +44,7 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     private final BatchReader reader;
     private final FrameWriter writer;
     private final FailureLatch failureLatch;
-    private final int cacheBytes;
+
     private Checkpoint checkpoint;
     private long highWatermark;
     /** The epoch of {@link #initializeLeaderEpoch} until it has a batch, otherwise 0. */
@@ -76,7 +76,7 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     }
 
     private SegmentedRaftLog(SegmentDirectory directory, Executor stateThread, LogOptions options) throws IOException {
-        LogRecovery.Result recovered = LogRecovery.recoverLog(directory);
+        LogRecovery.Result recovered = LogRecovery.recoverLog(directory, new BatchIndex(options.cacheBytes()));
         if (directory.getEndPosition() == 0) {
             directory.addSegment(() -> {});
         }
@@ -84,7 +84,7 @@ public final class SegmentedRaftLog implements DurableRaftLog {
         index = recovered.index();
         checkpoint = recovered.checkpoint();
         highWatermark = startOffset();
-        cacheBytes = options.cacheBytes();
+
         reader = new BatchReader(index, directory);
         failureLatch = new FailureLatch(stateThread);
         writer = new FrameWriter(directory, recovered.nextFramePosition(), getEndOffset(), failureLatch, stateThread);
@@ -147,7 +147,7 @@ public final class SegmentedRaftLog implements DurableRaftLog {
             index.add(new BatchIndex.Entry(batch, writer.append(Operation.APPEND, bytes, batch.nextOffset()), bytes));
         }
         emptyLeaderEpoch = 0;
-        index.trimCache(cacheBytes, writer.getDurableEndOffset());
+        index.cacheDurableBatches(writer.getDurableEndOffset());
         return new LogAppendInfo(firstOffset, getEndOffset() - 1);
     }
 
