@@ -49,7 +49,9 @@ public final class NodeJvm {
             // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
             "-Dbwbroker.trimHeap=true",
             "-XX:-ShrinkHeapInSteps",
-            "-Xms80m",
+            // Only touched pages are resident. A smaller heap would stop the busiest nodes for a full collection in a
+            // burst.
+            "-Xms192m",
             "-Xmn12m",
             "-XX:MaxTenuringThreshold=1",
             "-Xmx512m");
