@@ -18,6 +18,26 @@ third of the requests with `timeout` or `unreachable`. These first runs shared t
 Real reservations would warm everything, but they would stay in the ledgers forever. A throwaway cluster of real nodes inside each
 process would cost an estimated 3 s of CPU per node.
 
-With all of this the first burst is confirmed whole, at a p99 of about 1.5 s, which misses the goal. The warm-up makes `cluster up` slower,
+With all of this the first burst was confirmed whole, at a p99 of about 1.5 s. The warm-up makes `cluster up` slower,
 which trades one goal (20 s to start) against another (250 ms for the first burst). We chose the
 burst, because its failure refuses requests. docs/performance.md has the current figures for both.
+
+## Compiling the right methods
+
+A profile of the first two seconds, with the default thresholds, showed 45% of the CPU in the compilers and 17% in the interpreter. The AOT cache
+can record which methods were compiled in the training, and the JVM then compiles those at their first counter notification. We had turned
+that record off, believing that it serves only C2. Seconds of compilation per node on 36 nodes, one run each:
+
+| Variant | Start, leader / follower | First burst, leader / follower |
+| --- | --- | --- |
+| Any method after 8 calls | 1.66 / 1.16 | 0.18 / 0.12 |
+| Recorded methods after 128 calls | 0.99 / 0.72 | 0.42 / 0.20 |
+| Recorded methods after 4 calls | 1.60 / 1.47 | 0.32 / 0.10 |
+| `AOTCompileEagerly` | 1.93 / 1.74 | 0.21 / 0.06 |
+| After 4 calls; the training has 4 open requests instead of 50 | 2.49 / 2.05 | 0.05 / 0.03 |
+| The same with `AOTCompileEagerly` | 3.69 / 3.93 | 0.05 / 0.01 |
+| **The same, recording only methods with 400 calls** | 1.88 / 1.59 | 0.05 / 0.03 |
+
+The record helped little at first, and the compilation log showed why: with 50 open requests the training read and replicated in so few
+batches that the code which runs once per read or per entry never became hot. Excluding the JDK's start-up code from compilation, or waiting
+for 16 calls, changed nothing measurable. The first burst's p99 fell from 1.5 s to under 0.2 s, and the start became about 2 s longer.

@@ -39,3 +39,13 @@ heap limit.
 
 Copying 10 million rows took 34 to 66 s on the loaded machine, with export and import in series. Ingesting SST files
 should be faster, and was not tried.
+
+## Serializing while the row is in the cache
+
+The first decision above was half wrong. The writer thread met each message a second after it was built, from another core, and spent 4.2% of
+all CPU walking cold objects; the collector had copied them too. Rows that never change are now serialized when they are applied, straight
+into the representation of RocksDB's `WriteBatch`, and passed on in one call. Holds and reservations stay objects, because most are replaced
+within the batch. Only a leader looks rows up, so the index of the serialized rows is built on demand.
+
+In two comparisons within one federation (roofline.md), the background threads used 15 and 23% less CPU, and the state threads the same. The
+cost is a dependency on that representation, which is also RocksDB's log format; `RocksStoreModelTest` would notice a change.

@@ -58,3 +58,18 @@ One run of `jelvane` with the chosen flags, at a load average of 175 to 250:
 
 PSS meets the memory goal. RSS counts the shared cache and libraries, 64 MiB, once per process. The start and idle goals
 were not met in this run. `cluster up` requires 80 MiB per node, the PSS under load.
+
+## Collections during a burst
+
+With huge pages, every fourth young collection of a node took 14 to 20 ms instead of 3: the old generation had reached a new 2 MiB page, and
+the first touch of guest memory is slow. Each collection promoted 0.5 MiB, nearly all of it the log's cache of recent batches, whose arrays
+lived for seven seconds. A ring buffer has no garbage. All nodes over 22 s, one run each:
+
+| Log cache | Pause p50 | p90 | p99 | Summed PSS |
+| --- | --- | --- | --- | --- |
+| Arrays | 3.5 ms | 13.9 ms | 30.1 ms | 20.1 GiB |
+| **Ring buffer** | 2.9 ms | 6.9 ms | 18.9 ms | 19.2 GiB |
+
+The hub's leader filled an initial heap of 80 MiB during the preload, and began the burst 10 MiB short of its next full collection. The
+initial heap is now 192 MiB, which costs only the pages that are touched; that change was not timed alone. The compilation record that was left
+out above is back, for another reason (cold-start.md).

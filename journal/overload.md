@@ -40,6 +40,9 @@ so the full-scale test now checks beforehand that at most 5% is stolen. After th
 The longer intervals had a cost under signal loss: in `charge-drift`, holds took 5.7 s to clear instead of 1.3 s. So inquiries stay at most
 800 ms apart unless a queue stands.
 
+A rerouted request once stopped counting toward the overload for good; it now counts again from its next `HOLD`. The limit still lapses after 2 s,
+although `Retry-After` can be 5 s. A longer memory would throttle a kickoff that follows a bulk load, which we judged worse.
+
 ## A wrong step
 
 Raising the interval of the periodic check from 50 to 100 ms, to save wake-ups, made some calls end after 6,069 ms. The simulation

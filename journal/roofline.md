@@ -54,11 +54,57 @@ configuration varied by a factor of two to three with the host's other tenants, 
 | A shorter replication path | See replication-cost.md. |
 | One scheduler session for all nodes | Linux had given each node its own scheduler group, and so the load generator 1/241 of the machine. Its p99 lag fell from 8 to 14 ms to 1.4 ms (different machines, not alternated). |
 
+## Measuring small effects
+
+Those experiments could not see less than a factor of two. A better method gives each of 5 or 10 variants every fifth or tenth *domain* of one
+federation, and compares the CPU time of their threads with that of the same domains in a uniform run. All variants then meet the same host,
+and equal variants agreed within 2% for leaders and 5% for followers. CPU at 3,000 setups/s, relative to C1:
+
+| Variant | Leaders | Followers | Cost |
+| --- | --- | --- | --- |
+| **Huge pages** | 0.94 | 0.97 | 3% more memory. So the earlier "no gain" was wrong. |
+| C1 inlines up to 60 or 100 bytes | 0.97 to 1.0 | 0.96 to 0.98 | 50% more compilation, 3 to 15% more memory |
+| Dense code alignment; Netty without bounds checks | 1.03 | 1.1 | |
+| A young generation of 40 MiB | 1.0 | 1.0 | 22% more memory |
+| `FastThreadLocalThread`, early compilation of loops, and rows serialized on the state thread | 1.0 | 1.0 | Background threads 0.8 (history-store.md) |
+| Tiered C2 | 0.93, falling to 0.78 after 80 s | 1.15 | Still compiling on 13 cores after 80 s |
+| C2 with the AOT cache's profiles | 0.77 | 0.95 | 13 s of compilation per leader and 5 s per follower; 27% more memory |
+| The same with less inlining and no loop optimization | 0.82 | 0.98 | 5 s and 2 s; 13% more memory |
+| C2 without C1 | 0.62 | 0.75 | 13 s and 7 s, interpreted meanwhile |
+
+C2 is the largest lever that is left, but even its cheapest form needs 700 s of CPU, which is 22 s of the whole machine, during the first load
+after a start. A federation that runs for hours can use `BWBROKER_NODE_OPTS=-XX:TieredStopAtLevel=4`.
+
+Scheduling classes, switched on a running federation, three turns each, gained nothing beyond the noise of 25%: `SCHED_IDLE` or `SCHED_BATCH` for
+background threads, 0.5 ms slices for state threads, and separate cores for leaders and followers. With the data on tmpfs, latency was no better
+than on the disk in a neighbouring run.
+
+## Where the time goes
+
+Shares of all CPU samples at 3,000 setups/s (`5dea8b6`, 25 cores), and the scheduler's view of one run:
+
+| Thread | Share | Largest parts | Wake-ups/s | CPU per wake-up | Wait for a core |
+| --- | --- | --- | --- | --- | --- |
+| Leaders' state threads | 48% | Signals 12.5, Raft 9, API 8, socket calls 4.5 | 30,500 | 431 us | 433 us |
+| Followers' state threads | 25% | Raft 4.8, syncs 3.5, applying 6.8 | 39,600 | 168 us | 241 us |
+| Store writers and RocksDB | 11% | | | | |
+| Log writers | 4% | | 21,000 | 66 us | 195 us |
+| Load generator | 7% | Half of it compilation | | | |
+
+- No method has more than 1.2%. A leader spends 0.87 ms per setup that crosses it, against 0.035 ms for a leader with a machine of its own.
+- A synchronous write is three device operations on this file system (data, inode, flush), since ext4 without a journal writes the changed
+  modification time even for `O_DSYNC`. No portable call avoids that.
+- At most 80 to 88% of the processors are ever busy, also with dozens of runnable threads.
+- **Why not 30,000/s.** That rate leaves 0.9 ms of CPU per setup, for five domains and their 20 replicas. Warm C2 code on a machine of its own
+  needs 35 us on the leader, 13 us on each follower and 39 us per replica for the store, which is 1.15 ms for the path, before any replication, the
+  API or the generator. And the hub's leader would need 18,000 setups/s of the 26,500 that it reaches with a core to itself.
+
 ## Not built
 
 - **Ahead-of-time native code** would share one copy of the code between all processes, and is the one change that we expect to gain
-  a multiple. JDK 25's AOT cache holds no compiled methods, and GraalVM would be a second toolchain that users must install.
-- **Two replication rounds.** The model above puts the gain at 12 to 17%. It is safe with three more rules (simulation.md), but after
-  an origin failover a request can then be neither refused nor rerouted while a domain on its path is down.
+  a multiple. JDK 25's AOT cache holds no compiled methods, and GraalVM would be a second toolchain that users must install; Debian and
+  conda-forge had none for Java 25.
+- **Followers that apply only after a burst** would save about 8% during it. A lazy follower that becomes eager would then have to catch up at the
+  worst moment.
 - **Volatile holds** backed by a logged capacity escrow would save the first round. A new leader could release the escrow only after
   hearing from every origin, so one unreachable origin would cause false refusals.

@@ -22,13 +22,13 @@ They are p50 / p99 in ms.
 | Pipelined, two rounds | 42 / 45 | 26 / 29 |
 
 With the last domain deciding, the origin can neither abort nor reroute while a domain on the path is down. Two rounds have
-the same weakness after a failover of the origin. We built three rounds.
+the same weakness after a failover of the origin. We built three rounds first, and then two (two-rounds.md).
 
 ## Changes from the starting design
 
 - **The origin's hold takes no round.** Its decision follows it in the same log, so committing the decision commits the hold.
   The hold, the request, aborts and completions are *deferred* records that share the next sync. An origin needs one entry per
-  setup rather than three.
+  setup rather than three. With two rounds, the hold and the abort are awaited again.
 - **The key is the serialized attempt**, not (origin, term, sequence). A neighbour that changes the path, the bandwidth or the
   interval then names another attempt, and no field has to be compared. A domain that already holds for the key does not parse it.
 - **`BLOCKED` precedes `REFUSED`.** The design had the origin wait for each refusal to commit, which costs a round per route.
