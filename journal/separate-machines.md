@@ -104,3 +104,121 @@ faster cores. We did not shard: the busiest domain of `jelvane` carries 60% of t
 Commit `1af8f8d`, one run each; docs/performance.md has the figures. The first attempt to lose a machine destroyed it through the
 hypervisor and showed no election and no delay at all. Either the machine led no domain or it outlived the burst, so that run proves
 nothing. The second cut two other machines off from the network in the middle of a burst.
+
+## The full federation with two-round commits
+
+Commit `d6b572f`, on 18 machines of 8 vCPUs, with the generator beside the stadium domains on another. TLS and fsync were on, and
+the nodes had the flags of `cluster up`. Every federation ended in an audit of its whole client history, and **every audit was clean**.
+
+```sh
+bwbroker cluster init --dir fed --preset jelvane --hosts b1,...,b8 \
+    --pin d35,...,d60=a1,...,a5 --pin d27,...,d34=c1,...,c5 --data-root /data
+bwbroker cluster train && bwbroker cluster up --dir fed --host HOST       # on each machine
+bwbroker bench --dir fed --preload 80000 --rate 3000 --duration 20 --audit
+bwbroker bench --dir fed --separate-windows --rate 3000,3000,3000 --duration 15 --history FILE
+```
+
+### Latency against the floor
+
+We measured a TCP echo of 200 bytes between all machines, and a direct synchronous write of 4 KiB, both idle and under load. The mean
+round trip was 2.9 ms (2.0 to 4.8 by machine), the generator's 3.3 ms, and a sync 1.0 ms (0.6 to 2.8). Load changed them little. With
+delay, the round trip was 41 ms between `a` and `b`, and 21 ms between `b` and `c`. The mean path has 4.03 hops, and crosses each of
+those borders once. A replication round is one round trip and one sync.
+
+| | Floor in ms | p50 | p99 | p50 / floor | p99 / floor |
+| --- | --- | --- | --- | --- | --- |
+| No added delay | 2 x 4.03 x 2.9 + 2 x 3.9 + 3.3 = 34.5 | 58.2, 57.7, 59.1 | 96, 93, 95 | **1.69, a miss** | 2.7 |
+| With delay | 2 x (41 + 21 + 2.03 x 2.9) + 2 x 3.9 + 3.3 = 147 | 173, 181, 176 | 209, 220, 213 | **1.20** | 1.45 |
+
+The three-round protocol had 56 and 168 ms on other, slightly closer machines. So these runs show no gain from the third round's
+removal, and they are no controlled comparison either.
+
+Where the 24 ms above the floor go:
+
+- **Not into the hops.** The medians for paths of 3, 4, 5 and 6 domains were 45.8, 51.2, 56.1 and 63.6 ms. That is 5.9 ms a hop, and two
+  round trips are 5.8 ms. The excess does not depend on the path's length.
+- **Not into the hub.** Paths of five domains took the same time with and without `d01`, within 2.2 ms in 10 of 12 runs.
+- **About 6 ms is pacing, and 2 to 3 ms the limit of one entry in flight** (next table).
+- **About 10 ms is there without load.** At 100 setups/s the median was 44 to 47 ms, already 1.3 times the floor.
+- The floor charges one mean round, but a setup waits twice for the *slowest* of five domains. Single round trips had a p99 of 5 to
+  10 ms and syncs of 1 to 7 ms. We did not time the rounds inside the nodes, so this share is not separated from the CPU time.
+
+### Pacing where nodes have room
+
+Three alternating rounds, each run on a new federation with 80,000 preloaded and a burst of 10 s. The machines were 36 to 86% idle.
+The settings were passed in `BWBROKER_NODE_OPTS`. CPU is the sum of all nodes' times in `/proc`.
+
+| `bwbroker.*` | p50 in ms | p99 in ms | CPU per setup in ms | Entries/s of `d01` |
+| --- | --- | --- | --- | --- |
+| Default | 61.2, 58.5, 53.2 | 94.5, 97.7, 81.8 | 9.3, 9.3, 9.6 | 91, 190, 167 |
+| `pacingPercent=0` | 52.6, 49.2, 53.1 | 82.2, 86.7, 83.6 | 10.0, 10.1, 10.1 | 216, 244, 181 |
+| That and `maxInFlightEntries=2` | 62.2, 43.9, 52.4 | 101.6, 73.3, 83.7 | 10.5, 10.7, 10.5 | 210, 458, 279 |
+| That and `maxInFlightEntries=4` | 50.5, 50.1, 43.9 | 80.7, 92.0, 66.7 | 11.1, 10.8, 10.9 | 521, 462, 497 |
+
+Pacing costs 6 ms at the median and 11 ms at the p99, and saves 8% of the CPU. The rule means to leave such groups alone, and does not:
+`d24`, the second busiest domain, proposed 77 to 98 entries/s with it and 155 to 257 without. It compares the mean round with the fastest round ever, and allows
+1.5 ms between them. On a network with jitter the mean is further above the minimum than that with no contention at all, and the excess is
+tripled. An allowance that grows with the fastest round, such as `max(1.5 ms, 2 x fastest)`, would end most of those pauses and change little
+where the fastest round is 1 ms. It is not built or measured.
+
+More entries in flight gain less than the runs differ, and cost 4 to 8% more CPU. The best run of any setting was 1.27 times the floor, and the
+best median 1.45 times.
+
+Commit `0db3a3c` adds an entry interval from the nodes per core, 3 ms here. Three bursts of 8 s on one federation for each row, not alternating:
+
+| `0db3a3c` | p50 in ms | p99 in ms |
+| --- | --- | --- |
+| Default | 58.4, 53.5, 55.1 (1.60 times the floor) | 88, 82, 87 |
+| `minEntryIntervalMs=0` and `maxInFlightEntries=4` | 52.8, 52.5, 50.2 | 81, 77, 76 |
+
+### The highest rate
+
+Commit `d6b572f` without added delay: `bench --separate-windows --no-retry-429 --idle 1 --rate ...`, three sweeps on one federation after
+80,000 were preloaded, with bursts of 5 s up to 10,000/s and of 4 s above. There was no election and no refusal, and one generator sufficed.
+
+| Offered setups/s | p99 in ms | Goodput | Shed |
+| --- | --- | --- | --- |
+| 6,000 | 119, 105, 123 | All | None |
+| 8,000 | 122, 134, 127 | All | None |
+| **10,000** | **138, 141, 168** | All | None |
+| 12,000 | 267, 440, 477 | 11,200 to 11,600 | Up to 0.3% |
+| 15,000 | 1,966, 1,524, 1,806 | 11,100 to 12,200 | 5 to 13% |
+| 18,000 | 1,405, 1,791, 2,079 | 10,700 to 13,000 | 18 to 33% |
+
+The goal of 30,000/s is missed. We did not profile these bursts. The probable limit is the state thread of `d01`: it was 50% busy at
+3,000/s, and 12,000/s puts 7,000/s on it, where a hub with these JVM flags and its own machines reached 12,800/s. Starting the hub with
+`bwbroker node` was not tried.
+
+### Faults
+
+All at 3,000 setups/s with the added delay, one run each. A monitor listed each domain's holds five times a second, and a hold is *stalled*
+once it has been listed for 1 s. Runs 2 and 3 shared a federation: 329,551 confirmed, 35,236 refused, none pending, no request unanswered.
+
+| Run | Fault | Result |
+| --- | --- | --- |
+| 1 | Power loss of the machine that led `d01` and four other transit domains; 12 s later, of one that led eight origins, the busiest among them | 13 elections. Slowest request 1.2 s after each loss, with 170 ms as the normal time. None refused. The p99 was back at 200 ms two seconds later. |
+| 2 | All three groups cut from each other for 15 s; 1 and 3 s into it, power loss of two machines that led ten origins, and their restart | Holds gone 1.6 s after the heal |
+| 2 | The groups cut in one direction for 3 s; 0.5 s into it, power loss of a third machine of origins | Holds gone 3.2 s after the heal |
+| 3 | Power loss of all 18 machines, and the start command 1 s later | Every domain had answered a listing 17.5 s after the command. The last stalled hold was gone at 16.6 s. None refused; slowest request 33 s. |
+
+In run 3 the first domains answered after 4 s, and the slowest were origins, which had 21 cold JVMs a machine and the backlog of
+the whole outage. They sent 99,855 responses with 429. Up to 30 s after the loss, three more seconds had a p99 of 5 to 11 s,
+probably because retries arrived in waves and were shed again.
+
+### The hot domain again
+
+The same topology and generators as before, with 4,500 open requests and `--scale 0.01`, from empty data. The nodes had the flags of
+`bwbroker node`. The figures are whole runs, warm-up included.
+
+| Commit | Setups in a run | Setups/s | Leader's state thread |
+| --- | --- | --- | --- |
+| d6b572f | 1,200,000 | 16,600, 20,500, 21,800; the last was audited, and clean | 88 to 91% busy |
+| db43d51, alternating with the next row | 750,000 | 21,900, 22,100, and 16,300 with another machine leading | |
+| d6b572f | 750,000 | 20,300, 19,400, 19,400 | |
+
+The old commit does not reach its 26,500/s here either, so most of the difference is the machines and the warm-up. With the same
+leader, the current commit is 7 to 12% slower than the old one; we did not bisect that. The profile of the state thread is as flat as before:
+70% Java, 13% kernel, 12% RocksDB, and `Calendar.addChange` on top with 7%.
+
+The first attempt found that `bwbroker node` exited at once with code 0, since `4613964`. `c64db21` fixes it; these runs started the
+node's main class directly.
