@@ -73,7 +73,8 @@ and equal variants agreed within 2% for leaders and 5% for followers. CPU at 3,0
 | C2 without C1 | 0.62 | 0.75 | 13 s and 7 s, interpreted meanwhile |
 
 C2 is the largest lever that is left, but even its cheapest form needs 700 s of CPU, which is 22 s of the whole machine, during the first load
-after a start. A federation that runs for hours can use `BWBROKER_NODE_OPTS=-XX:TieredStopAtLevel=4`.
+after a start. A federation that runs for hours can use
+`BWBROKER_NODE_OPTS='-XX:TieredStopAtLevel=4 -XX:-AOTReplayTraining'`, which is the row *Tiered C2*.
 
 Scheduling classes, switched on a running federation, three turns each, gained nothing beyond the noise of 25%: `SCHED_IDLE` or `SCHED_BATCH` for
 background threads, 0.5 ms slices for state threads, and separate cores for leaders and followers. With the data on tmpfs, latency was no better
@@ -95,7 +96,7 @@ Shares of all CPU samples at 3,000 setups/s (`5dea8b6`, 25 cores), and the sched
 - A synchronous write is three device operations on this file system (data, inode, flush), since ext4 without a journal writes the changed
   modification time even for `O_DSYNC`. No portable call avoids that.
 - At most 80 to 88% of the processors are ever busy, also with dozens of runnable threads.
-- **Why not 30,000/s.** That rate leaves 0.9 ms of CPU per setup, for five domains and their 20 replicas. Warm C2 code on a machine of its own
+- **Why not 30,000/s.** At 85% of 32 cores, that rate leaves 0.9 ms of CPU per setup, for five domains and their 20 replicas. Warm C2 code on a machine of its own
   needs 35 us on the leader, 13 us on each follower and 39 us per replica for the store, which is 1.15 ms for the path, before any replication, the
   API or the generator. And the hub's leader would need 18,000 setups/s of the 26,500 that it reaches with a core to itself.
 
