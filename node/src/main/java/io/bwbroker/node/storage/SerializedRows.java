@@ -10,7 +10,11 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -25,9 +29,12 @@ final class SerializedRows {
     private static final byte PUT_TAG = 1;
     private static final int INITIAL_BYTES = 4 << 10;
 
+    private final Map<ByteString, ByteString> valuesByKey = new HashMap<>();
+    private final BiConsumer<ByteString, ByteString> indexer = valuesByKey::put;
     private byte[] data = new byte[INITIAL_BYTES];
-    private int length = HEADER_BYTES;
+    private int length;
     private int rowCount;
+    private int indexedBytes;
 
     /** Returns a view of the present rows for another thread, which must not add any. */
     SerializedRows createView() {
@@ -38,11 +45,8 @@ final class SerializedRows {
         return view;
     }
 
-    int getByteCount() {
-        return length - HEADER_BYTES;
-    }
-
-    void addRow(ByteString key, MessageLite value) {
+    /** Returns the size of the row. */
+    int addRow(ByteString key, MessageLite value) {
         int rowBytes =
                 1 + CodedOutputStream.computeBytesSizeNoTag(key) + CodedOutputStream.computeMessageSizeNoTag(value);
         if (length + rowBytes > data.length) {
@@ -58,12 +62,12 @@ final class SerializedRows {
         }
         length += rowBytes;
         rowCount++;
+        return rowBytes;
     }
 
-    /** Visits the key and the value of each row after the first {@code skippedBytes}, an earlier {@link #getByteCount}. */
+    /** Visits the key and the value of each row after the first {@code skippedBytes}. */
     void visitRows(int skippedBytes, BiConsumer<ByteString, ByteString> visitor) {
-        CodedInputStream input = UnsafeByteOperations.unsafeWrap(
-                        data, HEADER_BYTES + skippedBytes, getByteCount() - skippedBytes)
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(data, skippedBytes, length - skippedBytes)
                 .newCodedInput();
         input.enableAliasing(true);
         try {
@@ -76,9 +80,24 @@ final class SerializedRows {
         }
     }
 
-    WriteBatch createBatch() {
-        byte[] representation = Arrays.copyOf(data, length);
-        ByteBuffer.wrap(representation).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, rowCount);
-        return new WriteBatch(representation);
+    /** Builds its index on demand, because a follower looks nothing up, and a leader only in two tables. */
+    @Nullable
+    ByteString findValue(ByteString key) {
+        if (indexedBytes < length) {
+            visitRows(indexedBytes, indexer);
+            indexedBytes = length;
+        }
+        return valuesByKey.get(key);
+    }
+
+    static WriteBatch createBatch(Collection<SerializedRows> parts) {
+        int byteCount = parts.stream().mapToInt(part -> part.length).sum();
+        ByteBuffer representation =
+                ByteBuffer.allocate(HEADER_BYTES + byteCount).order(ByteOrder.LITTLE_ENDIAN);
+        representation
+                .putLong(0)
+                .putInt(parts.stream().mapToInt(part -> part.rowCount).sum());
+        parts.forEach(part -> representation.put(part.data, 0, part.length));
+        return new WriteBatch(representation.array());
     }
 }

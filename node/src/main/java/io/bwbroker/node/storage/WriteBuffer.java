@@ -29,28 +29,18 @@ final class WriteBuffer implements Database.BatchContent {
     /** {@code value} is null for a deletion. {@code inserted} means that the key was absent before this buffer. */
     private record Update(@Nullable MessageLite value, boolean inserted, int size) {}
 
-    private final SerializedRows appendedRows;
-    private final Map<ByteString, Update> updates;
+    /** By the first byte of the key, which names the table. */
+    private final Map<Byte, SerializedRows> appendedRows = new HashMap<>();
 
-    /** Built on demand, because a follower looks nothing up. */
-    private final Map<ByteString, ByteString> appendedValues = new HashMap<>();
-
-    private final BiConsumer<ByteString, ByteString> indexer = appendedValues::put;
-    private int indexedBytes;
-    private long updateBytes;
-
-    WriteBuffer() {
-        this(new SerializedRows(), new HashMap<>());
-    }
-
-    private WriteBuffer(SerializedRows appendedRows, Map<ByteString, Update> updates) {
-        this.appendedRows = appendedRows;
-        this.updates = updates;
-    }
+    private final Map<ByteString, Update> updates = new HashMap<>();
+    private long byteCount;
 
     /** Returns the present changes, for reading on one other thread at a time. */
     WriteBuffer createView() {
-        return new WriteBuffer(appendedRows.createView(), new HashMap<>(updates));
+        WriteBuffer view = new WriteBuffer();
+        appendedRows.forEach((table, rows) -> view.appendedRows.put(table, rows.createView()));
+        view.updates.putAll(updates);
+        return view;
     }
 
     @Nullable
@@ -59,47 +49,48 @@ final class WriteBuffer implements Database.BatchContent {
         if (update != null) {
             return new Change(update.value(), null);
         }
-        if (indexedBytes < appendedRows.getByteCount()) {
-            appendedRows.visitRows(indexedBytes, indexer);
-            indexedBytes = appendedRows.getByteCount();
-        }
-        ByteString value = appendedValues.get(key);
+        SerializedRows rows = appendedRows.get(key.byteAt(0));
+        ByteString value = rows == null ? null : rows.findValue(key);
         return value == null ? null : new Change(null, value);
     }
 
     /** A later change of a key replaces an earlier one. */
     void visitChanges(BiConsumer<ByteString, Change> visitor) {
-        appendedRows.visitRows(0, (key, value) -> visitor.accept(key, new Change(null, value)));
+        for (SerializedRows rows : appendedRows.values()) {
+            rows.visitRows(0, (key, value) -> visitor.accept(key, new Change(null, value)));
+        }
         updates.forEach((key, update) -> visitor.accept(key, new Change(update.value(), null)));
     }
 
     /** Returns the serialized size of the changes, plus a fixed overhead for each message object. */
     long getByteCount() {
-        return appendedRows.getByteCount() + updateBytes;
+        return byteCount;
     }
 
     /** {@code key} has never been written. */
     void appendRow(ByteString key, MessageLite value) {
-        appendedRows.addRow(key, value);
+        byteCount += appendedRows
+                .computeIfAbsent(key.byteAt(0), _ -> new SerializedRows())
+                .addRow(key, value);
     }
 
     /** Records a write, or a deletion if {@code value} is null. {@code insert} declares that the key is absent. */
     void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
         Update previous = updates.get(key);
         boolean inserted = previous == null ? insert : previous.inserted();
-        updateBytes -= previous == null ? 0 : previous.size();
+        byteCount -= previous == null ? 0 : previous.size();
         if (value == null && inserted) {
             updates.remove(key);
             return;
         }
         int size = CHANGE_OVERHEAD_BYTES + key.size() + (value == null ? 0 : value.getSerializedSize());
         updates.put(key, new Update(value, inserted, size));
-        updateBytes += size;
+        byteCount += size;
     }
 
     @Override
     public WriteBatch createBatch() {
-        return appendedRows.createBatch();
+        return SerializedRows.createBatch(appendedRows.values());
     }
 
     @Override

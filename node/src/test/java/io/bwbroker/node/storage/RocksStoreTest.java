@@ -35,7 +35,7 @@ class RocksStoreTest {
 
     private static void writeRows(RocksStore store, int fromSeq, int toSeq) {
         for (int seq = fromSeq; seq < toSeq; seq++) {
-            store.insert(Table.CHARGE.createKey(seq), StringValue.of("charge-" + seq));
+            store.append(Table.CHARGE.createKey(seq), StringValue.of("charge-" + seq));
             store.markApplied(new LogPosition(seq + 1, 1));
         }
     }
@@ -68,6 +68,20 @@ class RocksStoreTest {
             assertThat(store.getAppliedPosition().offset())
                     .isGreaterThanOrEqualTo(ROW_COUNT)
                     .isEqualTo(countRows(store));
+        }
+    }
+
+    @Test
+    void appendedRowsOfSeveralTablesShareABatch() {
+        List<Table> tables = List.of(Table.CHARGE, Table.DECISION, Table.SEGMENT);
+        try (RocksStore store = openStore()) {
+            tables.forEach(table -> store.append(table.createKey(1), StringValue.of(table.name())));
+            store.markApplied(new LogPosition(1, 1));
+        }
+        try (RocksStore store = openStore()) {
+            for (Table table : tables) {
+                assertThat(store.get(table.createKey(1), StringValue.parser())).isEqualTo(StringValue.of(table.name()));
+            }
         }
     }
 
