@@ -49,8 +49,7 @@ public final class NodeJvm {
             // The old generation costs memory as it fills, and would grow to -Xmx before its first collection.
             "-Dbwbroker.trimHeap=true",
             "-XX:-ShrinkHeapInSteps",
-            // Only touched pages are resident. A smaller heap would stop the busiest nodes for a full collection in a
-            // burst.
+            // Only touched pages are resident. With less, the busiest nodes need a full collection in a burst.
             "-Xms192m",
             "-Xmn12m",
             "-XX:MaxTenuringThreshold=1",
@@ -96,7 +95,10 @@ public final class NodeJvm {
         return Math.min(MAX_ENTRY_INTERVAL_MS, (int) (ENTRY_INTERVAL_MS_PER_NODE_AND_CORE * nodeCount / coreCount));
     }
 
-    /** The JVM writes {@code cacheFile} when it exits. The cache also lists the methods that were compiled, and the thresholds select those that the load runs. */
+    /**
+     * The JVM writes {@code cacheFile} when it exits. The cache also lists the methods that were compiled, and the thresholds
+     * select those that the load runs.
+     */
     static NodeJvm createRecording(Installation installation, Path cacheFile) {
         return new NodeJvm(
                 installation,

@@ -1,14 +1,15 @@
 package io.bwbroker.node.replication;
 
 /**
- * Decides when the next entry may be proposed. It keeps a mean interval, and pauses after slow rounds. A round that takes longer than the fastest one shows that the disk or the
+ * Decides when the next entry may be proposed. It keeps a mean interval, and pauses after slow rounds. A round that takes much longer than the fastest one shows that the disk or the
  * processors are contended, and a pause in proportion to the excess makes entries fewer and larger then. A group that is
  * merely far apart does not pause. See journal/pacing.md.
  */
 final class Pacer {
-    /** How much an uncontended round may exceed the fastest. Rounds are timed in whole milliseconds. */
-    private static final double JITTER_MS = 1.5;
+    /** An uncontended round takes up to this multiple of the fastest. */
+    private static final double JITTER_FACTOR = 2.5;
 
+    /** Rounds are timed in whole milliseconds. */
     private static final long MIN_FASTEST_ROUND_MS = 1;
 
     private final ReplicaOptions options;
@@ -40,7 +41,7 @@ final class Pacer {
         fastestRoundMs = Math.min(fastestRoundMs, Math.max(roundMs, MIN_FASTEST_ROUND_MS));
         // The limit keeps one stall from slowing the entries after it.
         smoothedRoundMs += (Math.min((double) roundMs, 1.5 * smoothedRoundMs + 1) - smoothedRoundMs) / 8;
-        double excessMs = smoothedRoundMs - JITTER_MS - (double) fastestRoundMs;
+        double excessMs = smoothedRoundMs - JITTER_FACTOR * (double) fastestRoundMs;
         pauseEndMs =
                 nowMs + Math.clamp((long) (excessMs * options.pacingPercent() / 100), 0, options.maxPacingPauseMs());
     }

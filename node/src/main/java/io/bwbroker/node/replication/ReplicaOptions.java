@@ -12,7 +12,7 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum mean time between proposed entries
- * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond the fastest
+ * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond 2.5 times the fastest
  * @param maxPacingPauseMs the limit of that pause
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0

@@ -22,6 +22,7 @@ class PacerTest {
 
     @Test
     void distantGroupDoesNotPause() {
+        runRounds(1, 20);
         assertThat(runRounds(100, 40)).isZero();
     }
 
