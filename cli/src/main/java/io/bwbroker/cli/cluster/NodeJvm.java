@@ -36,8 +36,6 @@ public final class NodeJvm {
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
-            // A node wakes up with an empty TLB.
-            "-XX:+UseTransparentHugePages",
             "-Dio.netty.leakDetection.level=disabled",
             // A method that the training compiled is compiled after 4 calls. Others wait for the default of 200.
             "-XX:Tier0InvokeNotifyFreqLog=2",
@@ -120,11 +118,20 @@ public final class NodeJvm {
         List<String> command = new ArrayList<>();
         command.add(installation.getJavaExecutable().toString());
         command.addAll(COMMON_FLAGS);
-        command.addAll(SHARED_MACHINE_FLAGS);
+        command.addAll(listSharedMachineFlags(NodeProcesses.IS_LINUX));
         command.add("-Djava.library.path=" + installation.getNativeDirectory());
         command.addAll(extraFlags);
         command.addAll(List.of("-cp", installation.getMainJar().toString(), MAIN_CLASS, configFile.toString()));
         return List.copyOf(command);
+    }
+
+    static List<String> listSharedMachineFlags(boolean isLinux) {
+        List<String> flags = new ArrayList<>(SHARED_MACHINE_FLAGS);
+        if (isLinux) {
+            // A node wakes up with an empty TLB. The JVMs of other systems do not start with this flag.
+            flags.add("-XX:+UseTransparentHugePages");
+        }
+        return flags;
     }
 
     private static List<String> listDefaultFlags(Installation installation) {

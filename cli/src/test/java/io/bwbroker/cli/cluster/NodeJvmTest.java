@@ -24,4 +24,10 @@ class NodeJvmTest {
         assertThat(NodeJvm.computeEntryIntervalMs(listHosts("10.0.0.", 240, 15), 8))
                 .isEqualTo(2);
     }
+
+    @Test
+    void requestsTransparentHugePagesOnlyOnLinux() {
+        assertThat(NodeJvm.listSharedMachineFlags(true)).contains("-XX:+UseTransparentHugePages");
+        assertThat(NodeJvm.listSharedMachineFlags(false)).noneMatch(flag -> flag.contains("HugePages"));
+    }
 }
