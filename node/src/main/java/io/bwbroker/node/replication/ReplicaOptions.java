@@ -68,7 +68,7 @@ public record ReplicaOptions(
         int heartbeatIntervalMs = settings.readInteger("heartbeatIntervalMs", 180);
         return new ReplicaOptions(
                 heartbeatIntervalMs,
-                settings.readInteger("fetchTimeoutMs", 450),
+                settings.readInteger("fetchTimeoutMs", 500),
                 settings.readInteger("electionTimeoutMs", 200),
                 settings.readBoolean("electOnDisconnect", true),
                 settings.readInteger("maxInFlightEntries", 1),
