@@ -1,17 +1,25 @@
 """Base classes of the tests."""
 
 import itertools
+import sys
 import time
 import unittest
 import uuid
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, ClassVar
 
 from acceptance.api import DomainClient, Response
 from acceptance.cluster import Cluster
 from acceptance.observer import complete_record, wait_until_reachable
-from acceptance.promises import find_violations
+from acceptance.promises import find_violations, list_by_outcome
 from acceptance.times import DAY_S, format_time
 from acceptance.topology import Json, Topology
+from acceptance.workload import Workload
+
+# Longer than the 4 s setup deadline and the 5 s after which a call is answered with 202.
+LONG_FAULT_S = 6
 
 
 def assert_promises(cluster: Cluster) -> None:
@@ -101,3 +109,37 @@ class ClusterTestCase(unittest.TestCase):
     def list_records(self, domain_id: str, name: str, reservation: Json) -> list[Json]:
         lines = self.domains[domain_id].read_listing(name)
         return [line for line in lines if line["reservation_id"] == reservation["reservation_id"]]
+
+
+class FaultTestCase(unittest.TestCase):
+    """Each test has a cluster and a workload of its own."""
+
+    topology: ClassVar[Topology]
+    workload_class: ClassVar[type[Workload]] = Workload
+
+    def setUp(self) -> None:
+        self.cluster = Cluster(self.topology)
+        self.addCleanup(self.cluster.close)
+        self.cluster.start_nodes()
+        self.workload = self.workload_class(self.cluster)
+
+    @contextmanager
+    def run_workload(self) -> Iterator[None]:
+        """The body of the `with` statement injects faults and ends them."""
+        record = self.cluster.record
+        self.cluster.keep_directory = True
+        with self.workload.run_clients():
+            self.workload.wait_for_confirmations(40)
+            yield
+            wait_until_reachable(self.cluster)
+        assert_promises(self.cluster)
+        self.cluster.wait_until_ready()
+        self.workload.repeat_all_requests()
+        wait_until_reachable(self.cluster)
+        assert_promises(self.cluster)
+
+        statuses = Counter(call.status for call in record.calls)
+        reasons = Counter(reservation["refusal"]["reason"] for reservation in list_by_outcome(record, "refused"))
+        print(f"requests={len(record.reservations)} {dict(statuses)} {dict(reasons)}", end=" ", file=sys.stderr)
+        self.assertLessEqual(set(statuses), {0, 200, 201, 202, 404, 409, 429, 503})
+        self.assertGreater(reasons["capacity"], 0, "the workload filled no link")

@@ -1,53 +1,22 @@
 """Client histories under faults. Each test has a cluster of its own and ends with a check of all promises."""
 
 import shutil
-import sys
 import time
 import unittest
-from collections import Counter
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from acceptance import firewall
-from acceptance.case import assert_promises
-from acceptance.cluster import Cluster, signal_nodes, start_processes
-from acceptance.observer import wait_until_reachable
+from acceptance.case import LONG_FAULT_S, FaultTestCase
+from acceptance.cluster import signal_nodes, start_processes
 from acceptance.promises import list_by_outcome
 from acceptance.topologies import RING
-from acceptance.workload import Workload
 
 REDUNDANT_DOMAIN_IDS = ("n3", "n4", "n5", "n7")
-# Longer than the 4 s setup deadline and the 5 s after which a call is answered with 202.
-LONG_FAULT_S = 6
 
 
-class FaultTest(unittest.TestCase):
-    def setUp(self):
-        self.cluster = Cluster(RING)
-        self.addCleanup(self.cluster.close)
-        self.cluster.start_nodes()
-        self.workload = Workload(self.cluster)
-
-    @contextmanager
-    def run_workload(self):
-        """The body of the `with` statement injects faults and ends them."""
-        record = self.cluster.record
-        self.cluster.keep_directory = True
-        with self.workload.run_clients():
-            self.workload.wait_for_confirmations(40)
-            yield
-            wait_until_reachable(self.cluster)
-        assert_promises(self.cluster)
-        self.cluster.wait_until_ready()
-        self.workload.repeat_all_requests()
-        wait_until_reachable(self.cluster)
-        assert_promises(self.cluster)
-
-        statuses = Counter(call.status for call in record.calls)
-        reasons = Counter(reservation["refusal"]["reason"] for reservation in list_by_outcome(record, "refused"))
-        print(f"requests={len(record.reservations)} {dict(statuses)} {dict(reasons)}", end=" ", file=sys.stderr)
-        self.assertLessEqual(set(statuses), {0, 200, 201, 202, 404, 409, 429, 503})
-        self.assertGreater(reasons["capacity"], 0, "the workload filled no link")
+class FaultTest(FaultTestCase):
+    topology = RING
 
     def find_leaders(self, domain_ids=REDUNDANT_DOMAIN_IDS):
         return [self.cluster.find_leader(domain_id) for domain_id in domain_ids]

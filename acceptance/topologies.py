@@ -80,6 +80,24 @@ RULES = create_topology(
     create_site("second-a", "a"),
 )
 
+# west - hub - (cheap | costly) - east. Both routes have four domains, and `costly` is the most expensive domain.
+FORK = create_topology(
+    [
+        create_domain("west", 3, 11, 100_003),
+        create_domain("hub", 3, 13, 200_003),
+        create_domain("cheap", 1, 17, 300_007),
+        create_domain("costly", 1, 19, 900_001),
+        create_domain("east", 3, 23, 400_009),
+    ],
+    [
+        create_link("west-hub", "west", "hub", "hub", 110_000),
+        create_link("hub-cheap", "hub", "cheap", "cheap", 70_000),
+        create_link("cheap-east", "cheap", "east", "east", 70_000),
+        create_link("hub-costly", "hub", "costly", "hub", 50_000),
+        create_link("costly-east", "costly", "east", "costly", 50_000),
+    ],
+)
+
 PAIR = create_topology(
     [create_domain("a", 3, 11, 1_000_003), create_domain("b", 3, 13, 700_001)],
     [create_link("ab", "a", "b", "b", 10_000)],

@@ -16,6 +16,7 @@ from acceptance.times import DAY_S, HOUR_S, format_time, wait_until
 from acceptance.topology import Json
 
 CLIENT_COUNT = 24
+BURST_CLIENT_COUNT = 24
 # The requests of one day overlap in time, and together exceed the capacity of the links.
 REQUESTS_PER_DAY = 50
 CLIENT_TIMEOUTS_S = (0.003, 0.02, 0.3, 1, 6)
@@ -56,6 +57,24 @@ class Workload:
 
         wait_until(f"count={count} requests are confirmed", lambda: count_confirmations() >= count)
 
+    @contextmanager
+    def run_burst(self) -> Iterator[None]:
+        """Adds clients without think time, so that a fault in the body finds setups in every phase."""
+        stop_event = threading.Event()
+
+        def send_setups() -> None:
+            generator = random.Random()
+            while not stop_event.is_set():
+                request_id = self._create_request(generator)
+                origin, body = self.requests[request_id]
+                origin.call_once("PUT", request_id, body, timeout_s=2)
+
+        self._futures += [self._executor.submit(send_setups) for _ in range(BURST_CLIENT_COUNT)]
+        try:
+            yield
+        finally:
+            stop_event.set()
+
     def repeat_all_requests(self) -> None:
         def repeat_request(request_id: str) -> None:
             origin, body = self.requests[request_id]
@@ -80,17 +99,20 @@ class Workload:
 
     def _create_request(self, generator: random.Random) -> str:
         index = next(self._request_indexes)
+        body = self._create_body(generator, index)
+        self.requests[f"feed-{index}"] = (self._cluster.domains[body["source"].removeprefix("site-")], body)
+        return f"feed-{index}"
+
+    def _create_body(self, generator: random.Random, index: int) -> Json:
         origin_id, destination_id = generator.sample(list(self._cluster.domains), 2)
         start_s = self._first_start_s + index // REQUESTS_PER_DAY * DAY_S + generator.randrange(3) * HOUR_S
-        body = {
+        return {
             "source": f"site-{origin_id}",
             "destination": f"site-{destination_id}",
             "mbps": generator.randint(2000, 8000),
             "start": format_time(start_s),
             "duration_s": generator.choice((2 * HOUR_S, generator.randint(2 * HOUR_S, 4 * HOUR_S))),
         }
-        self.requests[f"feed-{index}"] = (self._cluster.domains[origin_id], body)
-        return f"feed-{index}"
 
     def _send_with_retries(self, generator: random.Random, method: str, request_id: str) -> None:
         origin, body = self.requests[request_id]

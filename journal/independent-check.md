@@ -61,3 +61,51 @@ One full run took 453 s on 32 shared cores with a load average of 25 to 60: 90 p
 
 The load is light, under 100 new requests per second, and SIGKILL keeps the page cache, so these runs say nothing about
 overload or power loss. The limits for dishonest neighbours and clocks in `docs/guarantees.md` come from reading the code.
+
+## Second check: two replication rounds
+
+A model that wrote none of `5dea8b6..9ad57b6` read that diff and added `test_recovery`. The runs below are of `4a22eb6`.
+
+| Promise about an origin failover | Source | Check |
+| --- | --- | --- |
+| Committed plus held load stays within capacity. | Brief | `check_capacity` |
+| A 201 follows the commit in every domain, and survives. | Brief | `check_durability` |
+| Holds end within 10 s of the domains being reachable. | Brief | `check_holds`; the origin's inherited holds after each outage |
+| One charge per domain if confirmed, none if refused. A charge anywhere means that the request will be confirmed. | Brief, guarantees | `check_charges` |
+| A retry returns the same outcome. A request that got 202 is not lost, and one that got 201 is never pending. | Brief, rules 6 and 7 | `check_idempotence` |
+| A pending request finishes without the client. | Interface | `complete_record` |
+| Recovery has no deadline: the request stays pending with its holds. | Rule 8 | GET 6 s into the outage |
+| A recovered attempt respects `max_price_micros`, which is inclusive. | Interface, rule 8 | Totals recomputed from the tariffs |
+
+### Reaching recovery
+
+No metric or log event names `RECOVER`, so the evidence comes from the listings. A *recovered commit* is a request that has no
+attempt of the new term, whose charge in the transit domain is older than the fault, and whose charge at the origin is newer.
+An *inherited hold* is one of the old term that the new leader still lists 6 s later.
+
+| Fault | Result |
+| --- | --- |
+| Signal the leaders of both ends during a burst | No old attempt decided by a new leader was seen in over two minutes. The window is probably about one round. |
+| Pause the transit domain so that holds accumulate, pause the followers of both ends, resume the transit domain, signal both leaders | No recovered commit in 14 failovers: each end is the other's last domain, and could not vote without followers. |
+| The same for one origin at a time (chosen) | Below |
+
+| Run | Recovered commits in four failovers | Inherited holds, transit paused and down | Of those, recovered commits | Requests | Duration |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3, 9, 10, 2 | 27, 15 | 8, 9 | 1,092 | 70 s |
+| 2 | 7, 4, 2, 6 | 23, 16 | 6, 3 | 1,151 | 73 s |
+| 3 | 1, 8, 9, 5 | 23, 10 | 9, 6 | 1,006 | 71 s |
+
+No run violated a promise. They ran at `nice -n 19` on 6 shared cores, with a load average of about 37 on 32 cores, and missed
+the goal of 60 s. With a `Recovery` that aborts at once instead of sending `RECOVER`, the failover test, stripped of its wait for
+a recovered commit, reported 172 violations, and the outage test found no inherited hold.
+
+The tests do not show that an inherited attempt *above* its price limit was recovered, although the workload sends such
+requests. Prices never change in them, so the tombstone against a deposed leader's cheaper hold is left to the simulation.
+
+### Review
+
+- No data loss, wrong answer or data race was found in the store, the log's cache or the pacer.
+- `-XX:+UseTransparentHugePages` was passed on every system, but only the JVMs for Linux have it. It is now conditional.
+- `CommitTest.minimumIntervalPacesEntries` expects 102 entries instead of 101 in the same 1,000 to 1,020 ms. That pins a weaker
+  contract, a mean interval with a burst of two, just as tightly. `PacerTest` checks that idle time earns no larger burst.
+- `ReplicaOptionsTest` changed only the expected wording. Booleans are now case-insensitive, as other node settings already were.
