@@ -37,8 +37,8 @@ public final class NodeJvm {
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
             "-Dio.netty.leakDetection.level=disabled",
-            // A method that the training compiled is compiled after 4 calls. Others wait for the default of 200.
-            "-XX:Tier0InvokeNotifyFreqLog=2",
+            // A method that the training compiled is compiled after 16 calls. Others wait for the default of 200.
+            "-XX:Tier0InvokeNotifyFreqLog=4",
             "-XX:Tier0BackedgeNotifyFreqLog=7",
             // The loops of executors would otherwise be interpreted for their first 60,000 tasks.
             "-XX:Tier3BackEdgeThreshold=1000",
