@@ -39,5 +39,23 @@ that record off, believing that it serves only C2. Seconds of compilation per no
 | **The same, recording only methods with 400 calls** | 1.88 / 1.59 | 0.05 / 0.03 |
 
 The record helped little at first, and the compilation log showed why: with 50 open requests the training read and replicated in so few
-batches that the code which runs once per read or per entry never became hot. Excluding the JDK's start-up code from compilation, or waiting
-for 16 calls, changed nothing measurable. The first burst's p99 fell from 1.5 s to under 0.2 s, and the start became about 2 s longer.
+batches that the code which runs once per read or per entry never became hot. Excluding the JDK's start-up code from compilation
+changed nothing measurable.
+
+The first burst's p99 fell from 1.5 s to under 0.2 s, but the start of the full federation, which is bound by CPU, grew from 20 s to 30 s. On 36 nodes we
+had seen no gain from waiting for more calls; on 240 it shows. One run each, on one host:
+
+| Variant | Start | User CPU of the start | First burst's p99 |
+| --- | --- | --- | --- |
+| After 4 calls | 30.9 and 29.1 s | 768 and 807 s | 109 and 133 ms |
+| That without huge pages | 27.0 s | 739 s | 135 ms |
+| **After 16 calls** | 24.5 s | 653 s | 155 ms |
+
+That still misses the goal for the start. We again chose the burst.
+
+## After a minute of idling
+
+The first 5 s after a minute without load had a p99 of 85 to 111 ms, against 55 to 76 ms in a steady burst. One more run, with a generator that had
+just done the preload, had 95 ms in its first second and 57 to 96 ms in the next seven. A burst without idling, from a new generator, had 88 ms and then 54 to
+80 ms. So the first second is slow in both. A local run showed one major page fault and no unusual number of minor ones, so the nodes had not been paged
+out. We did not separate the generator's share from that of the nodes, and found no cause to remove.

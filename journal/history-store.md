@@ -49,3 +49,6 @@ within the batch. Only a leader looks rows up, so the index of the serialized ro
 
 In two comparisons within one federation (roofline.md), the background threads used 15 and 23% less CPU, and the state threads the same. The
 cost is a dependency on that representation, which is also RocksDB's log format; `RocksStoreModelTest` would notice a change.
+
+A hot domain on its own machines, which has cores to spare for the writer, lost 7 to 12% over the commits that include this change
+(separate-machines.md). Its leader had indexed every serialized row; it now indexes only the table that it looks up. That was not measured again.

@@ -63,3 +63,6 @@ We had expected more gain in the adaptive pause to do the same job. It cannot: i
 contended machine, and it pauses longest in the domains that are already the slowest of their paths. The adaptive interval from 0.5 ms came close,
 but would engage on any jitter. The launcher knows the cause, the number of nodes per core, so it sets the interval, and the pause remains for
 contention that it cannot know of. A node on its own machine has no interval.
+
+On separate machines the pause still engaged on ordinary jitter, and cost 6 ms at the median (separate-machines.md). The allowance is now 2.5 times the
+fastest round, which is the same where that takes 1 ms. It was not measured there again.

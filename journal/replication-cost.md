@@ -81,3 +81,9 @@ took 751 ms, and the audit passed.
 group of two. The reason is valid: no system survives that. But the wait was weaker than necessary. It applied to every
 group size, and `ready` also needs a current leader, so a second loss during an election or a partition was skipped.
 Groups of three or more now wait only until the member is not `recovering`, as they did at first. 3,500 seeds pass.
+
+## The election timeout at full scale
+
+Pausing the three busiest leaders of the full federation cost the slowest request 1.09 s with a timeout of 550 ms (one run, on a busy host), and 0.75 to
+0.82 s with 450 ms. But with 450 ms, three bursts at 15,000 setups/s held 0, 5 and 1 elections. With 500 ms, two such bursts held none. A failover can
+still look like a standing queue to an origin, which then sheds a few requests; their `Retry-After` of 1 s makes them the slowest.

@@ -98,7 +98,7 @@ Shares of all CPU samples at 3,000 setups/s (`5dea8b6`, 25 cores), and the sched
 - At most 80 to 88% of the processors are ever busy, also with dozens of runnable threads.
 - **Why not 30,000/s.** At 85% of 32 cores, that rate leaves 0.9 ms of CPU per setup, for five domains and their 20 replicas. Warm C2 code on a machine of its own
   needs 35 us on the leader, 13 us on each follower and 39 us per replica for the store, which is 1.15 ms for the path, before any replication, the
-  API or the generator. And the hub's leader would need 18,000 setups/s of the 26,500 that it reaches with a core to itself.
+  API or the generator. And the hub's leader would need 18,000 setups/s of the 20,000 to 26,500 that it reaches with a core to itself.
 
 ## Not built
 

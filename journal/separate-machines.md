@@ -159,7 +159,7 @@ Pacing costs 6 ms at the median and 11 ms at the p99, and saves 8% of the CPU. T
 `d24`, the second busiest domain, proposed 77 to 98 entries/s with it and 155 to 257 without. It compares the mean round with the fastest round ever, and allows
 1.5 ms between them. On a network with jitter the mean is further above the minimum than that with no contention at all, and the excess is
 tripled. An allowance that grows with the fastest round, such as `max(1.5 ms, 2 x fastest)`, would end most of those pauses and change little
-where the fastest round is 1 ms. It is not built or measured.
+where the fastest round is 1 ms. pacing.md has what was built.
 
 More entries in flight gain less than the runs differ, and cost 4 to 8% more CPU. The best run of any setting was 1.27 times the floor, and the
 best median 1.45 times.
