@@ -87,3 +87,8 @@ Groups of three or more now wait only until the member is not `recovering`, as t
 Pausing the three busiest leaders of the full federation cost the slowest request 1.09 s with a timeout of 550 ms (one run, on a busy host), and 0.75 to
 0.82 s with 450 ms. But with 450 ms, three bursts at 15,000 setups/s held 0, 5 and 1 elections. With 500 ms, two such bursts held none. A failover can
 still look like a standing queue to an origin, which then sheds a few requests; their `Retry-After` of 1 s makes them the slowest.
+
+## Lazy followers by themselves
+
+With every second domain of the full federation replicating to all followers at once (the method of roofline.md, one run), those domains' followers used
+56% more CPU and woke up 75% more often, and their leaders used 5% more. Equal halves were not run as a control.

@@ -35,6 +35,12 @@ it. Hence the tombstone. simulation.md has the checks.
 
 ## Gain
 
-The change was not timed alone in alternating runs. The first benchmark with it, which also had huge pages and the cheaper store writes
-(about 8% less CPU together), gave per-second medians of 39 ms for p50 and 67 ms for p99, against 48 and 86 ms for whole bursts before,
-on another host. separate-machines.md has the figures with network delay.
+The kickoff (10 s) before and after this change alone, in alternating runs. Cells are p50 / p99 in ms; the host grew quieter from pair to pair.
+
+| | First pair | Second | Third |
+| --- | --- | --- | --- |
+| Three rounds (`5dea8b6`) | 75 / 156 | 49 / 84 | 44 / 73 |
+| Two rounds (`76e6ee9`) | 44 / 82 | 41 / 72 | 38 / 66 |
+
+On a quiet host that is about 15% at the median and 10 to 14% at the p99, at the same CPU. The first pair mostly shows the host. Runs on separate machines
+showed no gain, but did not alternate (separate-machines.md).

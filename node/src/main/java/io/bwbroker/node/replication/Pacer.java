@@ -1,9 +1,9 @@
 package io.bwbroker.node.replication;
 
 /**
- * Decides when the next entry may be proposed. It keeps a mean interval, and pauses after slow rounds. A round that takes much longer than the fastest one shows that the disk or the
- * processors are contended, and a pause in proportion to the excess makes entries fewer and larger then. A group that is
- * merely far apart does not pause. See journal/pacing.md.
+ * Decides when the next entry may be proposed. It keeps a mean interval, and pauses after slow rounds. A round that takes
+ * much longer than the fastest one shows that the disk or the processors are contended, and a pause in proportion to the
+ * excess makes entries fewer and larger then. A group that is merely far apart does not pause. See journal/pacing.md.
  */
 final class Pacer {
     /** An uncontended round takes up to this multiple of the fastest. */
