@@ -106,10 +106,8 @@ record CommitHandler(
         Signal.Builder release = createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS());
         if (local.isLast()) {
             onReleased(local);
-        } else if (local.isOrigin()) {
-            context.log().afterAppendedRecords(() -> sender.sendDownstream(local, release));
         } else {
-            sender.sendDownstream(local, release);
+            sender.sendDownstreamAfterOriginCommit(local, release);
         }
     }
 

@@ -117,12 +117,7 @@ final class HoldHandler {
 
     /** Rule 8: the origin waits until its abort is committed, because a later leader would otherwise recover the attempt. */
     void sendAbort(LocalAttempt local) {
-        Signal.Builder abort = createSignal(Signal.Type.ABORT, local);
-        if (local.isOrigin()) {
-            context.log().afterAppendedRecords(() -> sender.sendDownstream(local, abort));
-        } else {
-            sender.sendDownstream(local, abort);
-        }
+        sender.sendDownstreamAfterOriginCommit(local, createSignal(Signal.Type.ABORT, local));
     }
 
     /** Drops the hold or the queued HOLD of an attempt that is not committed. */

@@ -53,6 +53,15 @@ final class SignalSender {
         }
     }
 
+    /** Sends what the origin has decided: there once the appended records are committed, and elsewhere at once. */
+    void sendDownstreamAfterOriginCommit(LocalAttempt local, Signal.Builder signal) {
+        if (local.isOrigin()) {
+            context.log().afterAppendedRecords(() -> sendDownstream(local, signal));
+        } else {
+            sendDownstream(local, signal);
+        }
+    }
+
     /** Answers {@code UNREACHABLE} and returns true if the next domain is known to be down. */
     boolean reportIfUnreachable(LocalAttempt local) {
         String next = local.getDownstreamDomain();
