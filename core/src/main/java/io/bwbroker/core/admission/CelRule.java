@@ -4,8 +4,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
+import dev.cel.common.CelVarDecl;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
@@ -17,10 +22,25 @@ import io.bwbroker.proto.Attempt;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled admission rule. Only this class refers to CEL, so a domain without rules never loads that library. */
 public final class CelRule {
+    private static final Map<String, CelType> VARIABLE_TYPES = Map.ofEntries(
+            Map.entry("mbps", SimpleType.INT),
+            Map.entry("duration_s", SimpleType.INT),
+            Map.entry("start", SimpleType.TIMESTAMP),
+            Map.entry("end", SimpleType.TIMESTAMP),
+            Map.entry("customer", SimpleType.STRING),
+            Map.entry("origin", SimpleType.STRING),
+            Map.entry("upstream", SimpleType.STRING),
+            Map.entry("downstream", SimpleType.STRING),
+            Map.entry("source", SimpleType.STRING),
+            Map.entry("destination", SimpleType.STRING),
+            Map.entry("domains", ListType.create(SimpleType.STRING)),
+            Map.entry("links", ListType.create(SimpleType.STRING)));
     private static final Cel CEL = CelFactory.standardCelBuilder()
             .setOptions(CelOptions.current()
                     .maxExpressionCodePointSize(4096)
@@ -28,18 +48,9 @@ public final class CelRule {
                     .maxRegexProgramSize(1000)
                     .build())
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS)
-            .addVar("mbps", SimpleType.INT)
-            .addVar("duration_s", SimpleType.INT)
-            .addVar("start", SimpleType.TIMESTAMP)
-            .addVar("end", SimpleType.TIMESTAMP)
-            .addVar("customer", SimpleType.STRING)
-            .addVar("origin", SimpleType.STRING)
-            .addVar("upstream", SimpleType.STRING)
-            .addVar("downstream", SimpleType.STRING)
-            .addVar("source", SimpleType.STRING)
-            .addVar("destination", SimpleType.STRING)
-            .addVar("domains", ListType.create(SimpleType.STRING))
-            .addVar("links", ListType.create(SimpleType.STRING))
+            .addVarDeclarations(VARIABLE_TYPES.entrySet().stream()
+                    .map(entry -> CelVarDecl.newVarDeclaration(entry.getKey(), entry.getValue()))
+                    .toList())
             .setResultType(SimpleType.BOOL)
             .build();
     /** Lets any thread compile a rule before the state thread needs it. */
@@ -48,21 +59,34 @@ public final class CelRule {
 
     private final CelRuntime.Program program;
 
-    private CelRule(CelRuntime.Program program) {
-        this.program = program;
+    private final Set<String> variables;
+
+    private CelRule(CelAbstractSyntaxTree ast) throws CelException {
+        this.program = CEL.createProgram(ast);
+        this.variables = CelNavigableAst.fromAst(ast)
+                .getRoot()
+                .allNodes()
+                .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.IDENT)
+                .map(node -> node.expr().ident().name())
+                .filter(VARIABLE_TYPES::containsKey)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Throws {@link InvalidInputException} unless the expression is well typed and boolean. */
     public static CelRule compile(AdmissionRule rule) {
         return COMPILED_RULES.asMap().computeIfAbsent(rule, _ -> {
             try {
-                return new CelRule(
-                        CEL.createProgram(CEL.compile(rule.getExpression()).getAst()));
+                return new CelRule(CEL.compile(rule.getExpression()).getAst());
             } catch (CelException e) {
                 throw new InvalidInputException(
                         "admission.rules", "rule " + rule.getName() + " is invalid: " + e.getMessage());
             }
         });
+    }
+
+    /** Returns the names of the request variables that the expression references. Its result depends on no other. */
+    public Set<String> getVariables() {
+        return variables;
     }
 
     /** Returns why the rule refuses, or null if it admits. A rule that cannot be evaluated refuses. */
