@@ -19,7 +19,8 @@ from acceptance.times import wait_until
 from acceptance.topology import Json, Topology
 
 LAUNCHER = Path(__file__).resolve().parent.parent / "bwbroker"
-FIRST_PORT = 19000
+# Above the default --base-port, and below the ports of the product's temporary clusters.
+PORT_RANGE = range(12_000, 20_000)
 PORT_BLOCK_SIZE = 100
 
 
@@ -31,7 +32,7 @@ def run_command(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 def reserve_port_block(resources: ExitStack) -> range:
     """Returns free ports. A listener on the port after them excludes concurrent runs until `resources` is closed."""
-    for first_port in range(FIRST_PORT, FIRST_PORT + 10 * PORT_BLOCK_SIZE, PORT_BLOCK_SIZE):
+    for first_port in PORT_RANGE[::PORT_BLOCK_SIZE]:
         ports = range(first_port, first_port + PORT_BLOCK_SIZE - 1)
         try:
             with ExitStack() as lock:
@@ -44,7 +45,7 @@ def reserve_port_block(resources: ExitStack) -> range:
                 return ports
         except OSError:
             continue
-    raise OSError(f"no block of {PORT_BLOCK_SIZE} free ports from FIRST_PORT={FIRST_PORT}")
+    raise OSError(f"no block of {PORT_BLOCK_SIZE} free ports in PORT_RANGE={PORT_RANGE}")
 
 
 class Node:
