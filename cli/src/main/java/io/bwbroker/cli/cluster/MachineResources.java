@@ -6,10 +6,14 @@ import io.bwbroker.cli.topology.Federation;
 import io.bwbroker.node.config.NodeConfig.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,24 +24,46 @@ public final class MachineResources {
     static final int FIRST_EPHEMERAL_PORT = 32_768;
 
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
-    private static final int MAX_PORT_SEARCH_ATTEMPTS = 100;
+    private static final int MAX_PORT_SEARCH_ATTEMPTS = 1000;
+    private static final int PORT_BLOCK_SIZE = 32;
+
+    /** A UDP socket on the first port of a block is a machine-wide lock that leaves the TCP port to the nodes. */
+    private static final List<DatagramSocket> PORT_BLOCK_LOCKS = new ArrayList<>();
 
     private MachineResources() {}
 
-    /** Returns a base port at which the nodes of {@code federation} can listen now. */
-    public static int findFreeBasePort(Federation federation) {
-        int portCount = Placement.PORTS_PER_NODE * federation.getNodeCount();
+    /**
+     * Returns a base port at which the nodes of {@code federation} can listen now. Until this JVM exits, no other call
+     * on this machine returns overlapping ports, even while those nodes are down.
+     */
+    public static synchronized int findFreeBasePort(Federation federation) {
+        int blockCount = Math.ceilDiv(Placement.PORTS_PER_NODE * federation.getNodeCount(), PORT_BLOCK_SIZE);
+        int totalBlockCount = (FIRST_EPHEMERAL_PORT - FIRST_AUTOMATIC_PORT) / PORT_BLOCK_SIZE;
         for (int attempt = 1; ; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(FIRST_AUTOMATIC_PORT, FIRST_EPHEMERAL_PORT - portCount);
+            int basePort = FIRST_AUTOMATIC_PORT
+                    + PORT_BLOCK_SIZE * ThreadLocalRandom.current().nextInt(totalBlockCount - blockCount);
+            List<DatagramSocket> locks = new ArrayList<>();
             try {
+                for (int block = 0; block < blockCount; block++) {
+                    locks.add(new DatagramSocket(basePort + block * PORT_BLOCK_SIZE, InetAddress.getLoopbackAddress()));
+                }
                 Placement.createLocal(basePort)
                         .assignAddresses(federation)
                         .values()
                         .forEach(MachineResources::checkPorts);
+                PORT_BLOCK_LOCKS.addAll(locks);
                 return basePort;
-            } catch (CommandException failure) {
+            } catch (SocketException | CommandException failure) {
+                locks.forEach(DatagramSocket::close);
                 if (attempt == MAX_PORT_SEARCH_ATTEMPTS) {
-                    throw failure;
+                    throw new CommandException(
+                            "found no free ports for %d nodes from port %d in %d attempts: %s"
+                                    .formatted(
+                                            federation.getNodeCount(),
+                                            FIRST_AUTOMATIC_PORT,
+                                            attempt,
+                                            failure.getMessage()),
+                            failure);
                 }
             }
         }
