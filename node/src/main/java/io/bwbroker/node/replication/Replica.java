@@ -40,6 +40,16 @@ public interface Replica extends AutoCloseable {
     /** Hands leadership to an up-to-date follower, if this node leads and is not the only member. */
     void transferLeadership();
 
+    /** Hands leadership to {@code targetIndex}, if this node leads and {@link #canLead} holds for that other member. */
+    default void transferLeadership(int targetIndex) {
+        transferLeadership();
+    }
+
+    /** Returns whether the member is this node, or a connected follower of this node that is not recovering. */
+    default boolean canLead(int memberIndex) {
+        return true;
+    }
+
     @Override
     void close();
 }
