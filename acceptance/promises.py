@@ -60,12 +60,43 @@ def extract_final_fields(document: Json) -> Json:
     return {name: document.get(name) for name in FINAL_FIELDS}
 
 
+def list_confirmations(record: Record) -> list[Json]:
+    """Returns the confirmed documents of the origins, and those that only clients have because an origin lost them."""
+    answers = [call.response for call in record.calls if call.response and get_outcome(call) == "confirmed"]
+    documents = answers + list_by_outcome(record, "confirmed")
+    return list({document["reservation_id"]: document for document in documents}.values())
+
+
+def collect_final_loads(record: Record) -> dict[frozenset[str], dict[str, Json]]:
+    """Returns what any origin or domain lists as confirmed, by a set of links of which it uses one, and by its ID."""
+    groups: dict[frozenset[str], dict[str, Json]] = defaultdict(dict)
+    for domain_id, listings in record.listings.items():
+        payers = {charge["reservation_id"]: charge["payer"] for charge in listings["charges"]}
+        for allocation in listings["allocations"]:
+            reservation_id = allocation["reservation_id"]
+            border = frozenset(
+                link["id"]
+                for link in record.topology.links
+                if {link["a"], link["b"]} == {domain_id, payers.get(reservation_id)}
+            )
+            for link_ids in filter(None, [border, *(frozenset([link_id]) for link_id in allocation["links"])]):
+                groups[link_ids][reservation_id] = allocation
+    for reservation in list_by_outcome(record, "confirmed"):
+        if reservation["state"] in ("scheduled", "active"):
+            for link_id in list_links(reservation):
+                groups[frozenset([link_id])][reservation["reservation_id"]] = reservation
+    return {
+        link_ids: {key: load for subset, loads in groups.items() if subset <= link_ids for key, load in loads.items()}
+        for link_ids in groups
+    }
+
+
 def check_capacity(record: Record) -> Iterator[str]:
-    """Promise 1, from the clients' confirmations, from the sampled listings and from the reported peaks."""
+    """Promise 1, from the clients' confirmations, the final and the sampled listings, and the reported peaks."""
     capacities = record.topology.capacities
     confirmed_s = find_answer_times(record, "outcome", "confirmed")
     delete_sent_s = find_send_times(record, "DELETE")
-    for link_id, reservations in group_by_link(list_by_outcome(record, "confirmed")).items():
+    for link_id, reservations in group_by_link(list_confirmations(record)).items():
         for reservation in reservations:
             instant_s = confirmed_s[reservation["reservation_id"]]
             concurrent = (
@@ -76,6 +107,9 @@ def check_capacity(record: Record) -> Iterator[str]:
             peak_mbps = compute_peak_mbps(concurrent, reservation["start"], reservation["end"])
             if peak_mbps > capacities[link_id]:
                 yield f"link={link_id} has confirmed peak_mbps={peak_mbps} with {reservation['reservation_id']}"
+    for link_ids, loads_by_id in collect_final_loads(record).items():
+        if (peak_mbps := compute_peak_mbps(loads_by_id.values())) > sum(capacities[link_id] for link_id in link_ids):
+            yield f"links={sorted(link_ids)} have peak_mbps={peak_mbps} according to all domains and origins"
     for sample in record.samples:
         # An allocation in both listings existed when the holds were listed.
         later_ids = {allocation["reservation_id"] for allocation in sample.allocations_after}

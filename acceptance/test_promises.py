@@ -46,6 +46,15 @@ class FalsifiedRecordTest(unittest.TestCase):
         self.record.calls = [call for call in self.record.calls if call.method != "DELETE"]
         self.assert_violation(promises.check_capacity, "link=ab has confirmed peak_mbps=12000")
 
+    def test_overbooking_by_a_confirmation_that_only_the_client_knows(self):
+        self.retry.reservation_id = self.retry.response["reservation_id"] = "a/jelvane/lost"
+        self.assert_violation(promises.check_capacity, "link=ab has confirmed peak_mbps=12000")
+
+    def test_overbooking_by_a_confirmation_that_only_the_neighbour_knows(self):
+        for name, fields in (("allocations", {"links": ["site-b"]}), ("charges", {})):
+            self.listings[name].append(self.listings[name][-1] | {"reservation_id": "a/jelvane/lost"} | fields)
+        self.assert_violation(promises.check_capacity, "links=['ab'] have peak_mbps=12000")
+
     def test_overbooking_by_a_hold(self):
         self.sample.holds.append(self.sample.allocations_before[0] | {"reservation_id": REFUSED_ID, "mbps": 4001})
         self.assert_violation(promises.check_capacity, "peak_mbps=10001")

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.audit;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.Connection;
 import io.bwbroker.cli.audit.Violation.Promise;
@@ -7,6 +8,7 @@ import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.Refusal;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,6 +50,7 @@ public final class Audit {
     private final Duration holdTimeout;
     private final Network network = new Network();
     private final ViolationLog violations = new ViolationLog();
+    private final ConfirmedLoadCheck confirmedLoad = new ConfirmedLoadCheck();
     private final Map<String, OriginRecord> firstRead = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> reservationIdsByDomain = new HashMap<>();
     private final Queue<Evidence> suspects = new ConcurrentLinkedQueue<>();
@@ -89,10 +92,11 @@ public final class Audit {
         firstRead.forEach(this::checkOriginRecord);
         long answerCount = 0;
         for (Path file : historyFiles) {
-            answerCount += new HistoryCheck(this::findFirstRead, violations).checkFile(file);
+            answerCount += new HistoryCheck(this::findFirstRead, violations, confirmedLoad).checkFile(file);
         }
         forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, this::checkDomain);
         recheckSuspects();
+        checkConfirmedLoad();
         forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkHolds);
         return new AuditReport(
                 domains.size(),
@@ -134,13 +138,19 @@ public final class Audit {
                     || !outcome.route().decisions().stream().allMatch("admit"::equals)) {
                 violations.add(Promise.DURABILITY, reservationId, "is confirmed on an invalid " + outcome.route());
             }
-            if (outcome.chargesMicros().stream().sum() != outcome.totalMicros()) {
+            BigInteger sumMicros = outcome.chargesMicros().stream()
+                    .mapToObj(BigInteger::valueOf)
+                    .reduce(BigInteger.ZERO, BigInteger::add);
+            if (!sumMicros.equals(BigInteger.valueOf(outcome.totalMicros()))) {
                 violations.add(
                         Promise.CHARGES,
                         reservationId,
                         "total_micros=" + outcome.totalMicros() + " is not the sum of " + outcome.chargesMicros());
             }
             outcome.route().domains().forEach(domain -> expectEvidence(domain, reservationId));
+            if (!record.progress().isAtLeast(Progress.RELEASING)) {
+                confirmedLoad.addConfirmation(reservationId, outcome);
+            }
         } else if (refusal != null && refusal.domain() != null) {
             expectEvidence(refusal.domain(), reservationId);
         }
@@ -163,7 +173,10 @@ public final class Audit {
                 .forEach(reservationId -> evidence.put(reservationId, new Evidence(id, reservationId)));
 
         List<Allocation> allocations = domain.listAllocations();
-        CapacityCheck.findViolations(domain, allocations).forEach(violations::add);
+        List<Hold> holds = domain.listHolds();
+        List<LinkCapacity> capacities = LinkCapacity.readCapacities(domain);
+        CapacityCheck.findViolations(domain, allocations, holds, capacities).forEach(violations::add);
+        confirmedLoad.addCapacities(capacities);
         allocations.forEach(
                 allocation -> lookup.apply(allocation.reservationId()).addAllocation(allocation));
 
@@ -200,9 +213,7 @@ public final class Audit {
         }
     }
 
-    private void recheckSuspects() throws InterruptedException {
-        Set<String> reservationIds =
-                suspects.stream().map(subject -> subject.reservationId).collect(Collectors.toSet());
+    private Map<String, OriginRecord> readOriginsAgain(Set<String> reservationIds) throws InterruptedException {
         Map<String, OriginRecord> secondRead = new ConcurrentHashMap<>();
         forEachDomain(
                 reservationIds.stream().map(ReservationIds::getOrigin).collect(Collectors.toSet()),
@@ -212,6 +223,12 @@ public final class Audit {
                         secondRead.put(document.reservationId(), OriginRecord.summarizeReservation(document));
                     }
                 }));
+        return secondRead;
+    }
+
+    private void recheckSuspects() throws InterruptedException {
+        Map<String, OriginRecord> secondRead = readOriginsAgain(
+                suspects.stream().map(subject -> subject.reservationId).collect(Collectors.toSet()));
         Instant now = Instant.now();
         for (Evidence subject : suspects) {
             OriginRecord before = findFirstRead(subject.reservationId);
@@ -224,7 +241,22 @@ public final class Audit {
                         subject.reservationId,
                         "changed during the audit from " + before + " to " + after);
             }
-            subject.findViolations(before, after, network, now).forEach(violations::add);
+            List<Violation> findings = subject.findViolations(before, after, network, now);
+            findings.forEach(violations::add);
+            // An allocation without findings is either counted already or newer than the listed capacities.
+            if (!findings.isEmpty()) {
+                subject.addAllocationTo(confirmedLoad, network);
+            }
+        }
+    }
+
+    /** Reservations that are still not released after every other read were all confirmed at one instant. */
+    private void checkConfirmedLoad() throws InterruptedException {
+        Set<String> suspectIds = confirmedLoad.listSuspectIds();
+        if (!suspectIds.isEmpty()) {
+            Map<String, OriginRecord> released = Maps.filterValues(
+                    readOriginsAgain(suspectIds), record -> record.progress().isAtLeast(Progress.RELEASING));
+            confirmedLoad.findViolations(released.keySet()).forEach(violations::add);
         }
     }
 

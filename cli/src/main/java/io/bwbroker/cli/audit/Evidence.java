@@ -1,5 +1,6 @@
 package io.bwbroker.cli.audit;
 
+import com.google.common.math.LongMath;
 import io.bwbroker.cli.audit.OriginRecord.Outcome;
 import io.bwbroker.cli.audit.Violation.Promise;
 import io.bwbroker.client.OperatorClient.Allocation;
@@ -26,6 +27,7 @@ final class Evidence {
     private @Nullable Allocation allocation;
     private @Nullable Amounts charge;
     private @Nullable Amounts credit;
+    private @Nullable String downstreamDomain;
 
     private record Amounts(long amountMicros, String payer, long downstreamMicros) {}
 
@@ -42,11 +44,33 @@ final class Evidence {
     void addCharge(LedgerEntry entry) {
         chargeCount++;
         charge = new Amounts(entry.amountMicros(), entry.payer().intern(), entry.downstreamMicros());
+        downstreamDomain = entry.downstreamDomain() == null
+                ? null
+                : entry.downstreamDomain().intern();
     }
 
     void addCredit(LedgerEntry entry) {
         creditCount++;
         credit = new Amounts(entry.amountMicros(), "", 0);
+    }
+
+    /** Adds the allocation, if there is one, on its own links, on the borders that the charge names and at the origin. */
+    void addAllocationTo(ConfirmedLoadCheck check, Network network) {
+        if (allocation == null) {
+            return;
+        }
+        String origin = ReservationIds.getOrigin(reservationId);
+        List<Set<String>> linkGroups = new ArrayList<>();
+        if (!domain.equals(origin)) {
+            linkGroups.add(network.findAccessLinks(origin));
+            if (charge != null) {
+                linkGroups.add(network.findBorderLinks(charge.payer(), domain));
+            }
+        }
+        if (downstreamDomain != null) {
+            linkGroups.add(network.findBorderLinks(domain, downstreamDomain));
+        }
+        check.addAllocation(allocation, linkGroups);
     }
 
     /**
@@ -104,7 +128,7 @@ final class Evidence {
                 hopIndex == 0
                         ? ReservationIds.getCustomer(reservationId)
                         : outcome.route().domains().get(hopIndex - 1),
-                charges.stream().skip(hopIndex + 1L).sum());
+                charges.stream().skip(hopIndex + 1L).reduce(0, LongMath::saturatedAdd));
         if (charge != null && !charge.equals(expectedCharge)) {
             reportViolation(violations, Promise.CHARGES, "charged " + charge + ", expected " + expectedCharge);
         }

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,12 @@ final class HistoryCheck {
 
     private final Function<String, OriginRecord> originRecords;
     private final ViolationLog violations;
+    private final ConfirmedLoadCheck confirmedLoad;
     private final Map<String, Timeline> timelines = new HashMap<>();
+    /** The confirmations that a client received and that their origins no longer list. */
+    private final Map<String, OriginRecord.Outcome> lostConfirmations = new HashMap<>();
+
+    private final Set<String> deletedIds = new HashSet<>();
 
     private record Entry(
             String reservationId,
@@ -44,7 +51,9 @@ final class HistoryCheck {
     }
 
     /** {@code originRecords} must have been read after the history ended. */
-    HistoryCheck(Function<String, OriginRecord> originRecords, ViolationLog violations) {
+    HistoryCheck(
+            Function<String, OriginRecord> originRecords, ViolationLog violations, ConfirmedLoadCheck confirmedLoad) {
+        this.confirmedLoad = confirmedLoad;
         this.originRecords = originRecords;
         this.violations = violations;
     }
@@ -65,6 +74,8 @@ final class HistoryCheck {
                     "cannot read history file " + file + ", line " + lineNumber + ": " + failure.getMessage(), failure);
         }
         timelines.forEach(this::checkOrder);
+        lostConfirmations.keySet().removeIf(deletedIds::contains);
+        lostConfirmations.forEach(confirmedLoad::addConfirmation);
         return lineNumber - 2;
     }
 
@@ -73,6 +84,9 @@ final class HistoryCheck {
             throw new IOException("reservation_id and method are required");
         }
         boolean isPut = entry.method().equals("PUT");
+        if (entry.method().equals("DELETE")) {
+            deletedIds.add(entry.reservationId());
+        }
         JsonNode response = entry.response();
         if (response != null && response.has("outcome")) {
             if (!response.has("start") || !response.has("end")) {
@@ -98,6 +112,9 @@ final class HistoryCheck {
         }
         boolean lostConfirmation =
                 answered.outcome().confirmed() && !current.outcome().confirmed();
+        if (answered.outcome().confirmed() && !answered.outcome().equals(current.outcome())) {
+            lostConfirmations.put(entry.reservationId(), answered.outcome());
+        }
         if (lostConfirmation || !current.progress().isAtLeast(answered.progress())) {
             reportViolation(
                     lostConfirmation ? Promise.DURABILITY : Promise.IDEMPOTENCE,

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The union of the domains' directories. Read-only once every directory has been added. */
 final class Network {
@@ -25,8 +24,23 @@ final class Network {
     }
 
     Set<String> findOwnedLinks(Route route, String domain) {
-        return Stream.concat(Stream.of(route.source(), route.destination()), route.links().stream())
+        return route.streamLinks()
                 .filter(link -> domain.equals(owners.get(link)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the IDs of the links that carry traffic from the domain {@code upstream} to {@code downstream}. */
+    Set<String> findBorderLinks(String upstream, String downstream) {
+        return links.values().stream()
+                .filter(link -> (link.a().equals(upstream) && link.b().equals(downstream))
+                        || (link.b().equals(upstream) && link.a().equals(downstream) && !link.oneWay()))
+                .map(Directory.Link::id)
+                .collect(Collectors.toSet());
+    }
+
+    Set<String> findAccessLinks(String domain) {
+        return owners.keySet().stream()
+                .filter(link -> domain.equals(owners.get(link)) && !links.containsKey(link))
                 .collect(Collectors.toSet());
     }
 

@@ -9,6 +9,7 @@ import io.bwbroker.client.Reservation;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,12 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
             NO_AMOUNTS);
 
     /** {@code domains} and {@code decisions} are by hop. */
-    record Route(String source, String destination, List<String> links, List<String> domains, List<String> decisions) {}
+    record Route(String source, String destination, List<String> links, List<String> domains, List<String> decisions) {
+        /** Returns the IDs of all links that the route loads, the access links included. */
+        Stream<String> streamLinks() {
+            return Stream.concat(Stream.of(source, destination), links.stream());
+        }
+    }
 
     /** The fields that never change once the reservation is decided. */
     record Outcome(

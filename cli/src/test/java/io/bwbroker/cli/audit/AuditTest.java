@@ -13,6 +13,7 @@ import static io.bwbroker.cli.audit.Violation.Promise.HOLDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.audit.DomainRecords.MaintenanceWindow;
 import io.bwbroker.cli.audit.FakeDomain.Listing;
@@ -74,6 +75,17 @@ class AuditTest {
                         CAPACITY,
                         "its owner reports",
                         fake -> fake.transit.links.add(new LinkLoad("ab", MBPS, MBPS, MBPS + 1))),
+                describeDefect(
+                        CAPACITY,
+                        "load of 9223372036854780807 Mbps exceeds 10000",
+                        fake -> fake.transit.holds.add(createHold("new", Long.MAX_VALUE))),
+                describeDefect(CHARGES, "total_micros=600 is not the sum", fake -> {
+                    ObjectNode document = createDocument("live", "confirmed", START);
+                    document.withObject("/hops/0").put("charge_micros", Long.MAX_VALUE);
+                    document.withObject("/hops/1").put("charge_micros", Long.MAX_VALUE);
+                    document.withObject("/hops/2").put("charge_micros", 602);
+                    fake.putDocument(document);
+                }),
                 describeDefect(DURABILITY, "b has no allocation", fake -> fake.transit.allocations.clear()),
                 describeDefect(
                         DURABILITY,
@@ -234,7 +246,8 @@ class AuditTest {
             transit.holds.add(createHold("new", 2 * MBPS));
         });
 
-        assertThat(CapacityCheck.findViolations(transit, transit.listAllocations()))
+        assertThat(CapacityCheck.findViolations(
+                        transit, transit.listAllocations(), transit.listHolds(), LinkCapacity.readCapacities(transit)))
                 .isEmpty();
     }
 

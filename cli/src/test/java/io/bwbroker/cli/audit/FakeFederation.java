@@ -11,6 +11,7 @@ import io.bwbroker.client.Reservation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -21,21 +22,25 @@ final class FakeFederation {
     static final Instant END = START.plusSeconds(3_600);
     static final long MBPS = 5_000;
 
-    private static final Directory DIRECTORY = new Directory(
-            "USD",
-            List.of(),
-            List.of(new Directory.Link("ab", "a", "b", "b", false), new Directory.Link("bc", "b", "c", "b", false)),
-            List.of(new Directory.Site("stadium", "a"), new Directory.Site("studio", "c")));
-
-    final FakeDomain origin = new FakeDomain(DIRECTORY);
-    final FakeDomain transit = new FakeDomain(DIRECTORY);
-    final FakeDomain destination = new FakeDomain(DIRECTORY);
-    final FakeDomain bystander = new FakeDomain(DIRECTORY);
-
-    private final List<FakeDomain> pathDomains = List.of(origin, transit, destination);
+    final FakeDomain origin;
+    final FakeDomain transit;
+    final FakeDomain destination;
+    final FakeDomain bystander;
 
     /** The link bc has room for two reservations at a time. */
-    FakeFederation() {
+    FakeFederation(Directory.Link... extraLinks) {
+        List<Directory.Link> links = new ArrayList<>(List.of(extraLinks));
+        links.add(new Directory.Link("ab", "a", "b", "b", false));
+        links.add(new Directory.Link("bc", "b", "c", "b", false));
+        Directory directory = new Directory(
+                "USD",
+                List.of(),
+                links,
+                List.of(new Directory.Site("stadium", "a"), new Directory.Site("studio", "c")));
+        origin = new FakeDomain(directory);
+        transit = new FakeDomain(directory);
+        destination = new FakeDomain(directory);
+        bystander = new FakeDomain(directory);
         transit.links.add(new LinkLoad("bc", 2 * MBPS, 0, 0));
     }
 
@@ -115,7 +120,7 @@ final class FakeFederation {
 
     void releaseReservation(String requestId) {
         putDocument(createReleasedDocument(requestId));
-        for (FakeDomain domain : pathDomains) {
+        for (FakeDomain domain : List.of(origin, transit, destination)) {
             domain.allocations.removeIf(allocation -> allocation.reservationId().equals(formatId(requestId)));
             domain.credits.add(createEntry(domain.credits.size() + 1, requestId, 50, "", 0));
         }

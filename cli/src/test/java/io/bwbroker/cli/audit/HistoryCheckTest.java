@@ -59,6 +59,26 @@ class HistoryCheckTest {
         return federation.runAudit(file);
     }
 
+    @Test
+    void reportsOverbookingByConfirmationThatOnlyTheClientKnows() throws InterruptedException {
+        addConfirmation();
+        federation.origin.reservations.clear();
+        List.of(federation.origin, federation.transit, federation.destination)
+                .forEach(domain -> domain.allocations.clear());
+        federation.confirmReservation("second", START);
+        federation.confirmReservation("third", START);
+
+        assertThat(auditAnswers().violations())
+                .contains(new Violation(
+                        Violation.Promise.CAPACITY,
+                        "bc",
+                        "confirmed load of 15000 Mbps exceeds 10000 Mbps at " + START));
+
+        addAnswer(Kind.RELEASE, 30, 40, 503, PROBLEM);
+
+        assertThat(auditAnswers().violationCounts()).doesNotContainKey(Violation.Promise.CAPACITY);
+    }
+
     private void assertViolation(Promise expectedPromise, String expectedDetail) throws InterruptedException {
         assertThat(auditAnswers().violations()).anySatisfy(violation -> {
             assertThat(violation.promise()).isEqualTo(expectedPromise);
