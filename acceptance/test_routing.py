@@ -34,8 +34,9 @@ class RoutingTest(ClusterTestCase):
         reservation = self.assert_confirmed()
         self.assertEqual(reservation["path"], LONG_PATH)
         decisions = self.list_records("east", "decisions", reservation)
-        self.assertEqual([decision["decision"] for decision in decisions].count("refuse"), 9)
-        self.assertEqual(len({decision["attempt"] for decision in decisions}), 10)
+        # The first refusal names all nine full links.
+        self.assertEqual([decision["decision"] for decision in decisions], ["refuse", "admit"])
+        self.assertEqual(len({decision["attempt"] for decision in decisions}), 2)
 
         refused = self.assert_refused("capacity", "long2", "long1-long2", mbps=1)
         hops = [(hop["domain"], hop["decision"]) for hop in refused["hops"]]

@@ -2,15 +2,19 @@ package io.bwbroker.core.admission;
 
 import io.bwbroker.core.Limits;
 import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.routing.Topology;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PriceScope;
+import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,9 @@ public final class AdmissionControl {
     public static final Set<String> PATH_INDEPENDENT_RULES =
             Set.of("max_request_mbps", "max_duration_s", "denied_customers", "denied_origins", "horizon");
 
+    /** Keeps the price scopes of the longest path within one frame. */
+    public static final int MAX_EXCEPTED_NEIGHBOURS = 32;
+
     private static final int DEFAULT_MAX_HOLDS_PER_NEIGHBOUR = 16_384;
     private static final BigInteger MAX_PRICE_MICROS = BigInteger.valueOf(Limits.MAX_PRICE_MICROS);
 
@@ -28,6 +35,9 @@ public final class AdmissionControl {
     private final Tariff tariff;
     private final Set<String> deniedCustomers;
     private final Set<String> deniedOrigins;
+    /** The upstream neighbours that have rates of their own. */
+    private final List<String> ratedNeighbours;
+
     private final Topology topology;
     private final Function<String, LinkCalendar> calendars;
 
@@ -36,6 +46,11 @@ public final class AdmissionControl {
         this.tariff = Tariff.parse(terms.getPricing());
         this.deniedCustomers = Set.copyOf(terms.getAdmission().getDeniedCustomersList());
         this.deniedOrigins = Set.copyOf(terms.getAdmission().getDeniedOriginsList());
+        this.ratedNeighbours = terms.getPricing().getRatesList().stream()
+                .map(Rate::getNeighbour)
+                .filter(Identifiers::isValidName)
+                .distinct()
+                .toList();
         this.topology = topology;
         this.calendars = calendars;
     }
@@ -55,6 +70,16 @@ public final class AdmissionControl {
         return refusal == null
                 ? checkPriceAndCapacity(local, allocation.build())
                 : new Verdict.Refused(refusal.build());
+    }
+
+    /** Returns which other upstream neighbours would get the price that {@code local} gets. */
+    public PriceScope getPriceScope(LocalAttempt local) {
+        return ratedNeighbours.size() > MAX_EXCEPTED_NEIGHBOURS || ratedNeighbours.contains(local.getUpstreamDomain())
+                ? PriceScope.getDefaultInstance()
+                : PriceScope.newBuilder()
+                        .setIsDefault(true)
+                        .addAllExceptedNeighbours(ratedNeighbours)
+                        .build();
     }
 
     /** Returns whether one neighbour may have these unresolved holds. */
@@ -117,15 +142,20 @@ public final class AdmissionControl {
         }
         if (!local.isOrigin() && !isWithinQuota(1, attempt.getMbps())) {
             return refuseByRule(
-                    local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this one request");
+                            local,
+                            "hold_quota",
+                            "of " + local.getUpstreamDomain() + " is smaller than this one request")
+                    .setScope(Refusal.Scope.UPSTREAM);
         }
         if (attempt.getStartS() < horizonS) {
             return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");
         }
         for (AdmissionRule rule : admission.getRulesList()) {
-            String objection = CelRule.compile(rule).findObjection(local);
+            CelRule compiled = CelRule.compile(rule);
+            String objection = compiled.findObjection(local);
             if (objection != null) {
-                return refuseByRule(local, rule.getName(), objection);
+                return refuseByRule(local, rule.getName(), objection)
+                        .setScope(RefusalScopes.fromVariables(compiled.getVariables()));
             }
         }
         return null;
@@ -145,6 +175,7 @@ public final class AdmissionControl {
                             "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
                     return new Verdict.Refused(local.createRefusal(Refusal.Reason.CAPACITY, detail)
                             .setLink(linkId)
+                            .addAllOtherFullLinks(listOtherFullLinks(local, linkId))
                             .build());
                 }
             }
@@ -156,6 +187,7 @@ public final class AdmissionControl {
         if (priceMicros.compareTo(MAX_PRICE_MICROS) > 0) {
             return new Verdict.Refused(
                     refuseByRule(local, "max_price", "does not admit a price above " + MAX_PRICE_MICROS + " micros")
+                            .setScope(ratedNeighbours.isEmpty() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
                             .build());
         }
         Offer offer = Offer.newBuilder()
@@ -164,6 +196,17 @@ public final class AdmissionControl {
                 .addAllRefundTiers(terms.getRefundTiersList())
                 .build();
         return new Verdict.Admissible(allocation, offer, contended);
+    }
+
+    /** Saves the origin a round for each of them. */
+    private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId) {
+        Attempt attempt = local.attempt();
+        return topology.listOwnedLinks(local.getDomain()).stream()
+                .filter(linkId -> !linkId.equals(refusedLinkId)
+                        && calendars.apply(linkId).getUncommittedMbps(attempt.getStartS(), attempt.getEndS())
+                                < attempt.getMbps())
+                .limit(RefusalScopes.MAX_OTHER_FULL_LINKS)
+                .toList();
     }
 
     private static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String objection) {

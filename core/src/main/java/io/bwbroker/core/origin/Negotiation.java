@@ -11,31 +11,51 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import java.util.Comparator;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tries routes for one request until it has an outcome or its deadline passes. It covers what a setup and a quote have
- * in common: crankback after refusals, waiting for unreachable domains, and the price limit.
+ * in common: crankback after refusals, waiting for unreachable domains, and the price limit. A long search and the check
+ * of a backup route use {@code QUOTE}, which holds and records nothing.
  */
 abstract class Negotiation extends Operation {
 
     private static final long DEADLINE_MS = 4000;
     private static final long MAX_EXTENSION_MS = 8000;
     private static final long UNREACHABLE_RETRY_MS = 100;
+    /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
+    private static final int MAX_UNQUOTED_REFUSALS = 8;
+
+    private static final int MAX_EARLIER_REFUSALS = 16;
 
     final Coordinator coordinator;
     final LeaderContext context;
     final Reservation reservation;
     private final RouteSearch search;
     private final long startMs;
+    private final List<Refusal> earlierRefusals = new ArrayList<>();
 
     /** The route being tried, or tried last. */
     private Route route;
 
     /** Set while the latest news of the request is that a domain could not be reached. */
     private @Nullable Refusal unreachable;
+
+    private @Nullable LocalAttempt quoteAttempt;
+    private long quoteSendMs;
+    private boolean quotesFirst;
+
+    /** While {@code route} is a backup that is being quoted, the primary that follows. */
+    private @Nullable Route pendingPrimary;
+
+    private @Nullable Route availableBackup;
+    /** Whether the routes of the latest selection were unreachable a moment ago. */
+    private boolean recentlyUnreachable;
+    /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
+    private boolean lastRoute;
 
     private int timerGeneration;
 
@@ -49,24 +69,36 @@ abstract class Negotiation extends Operation {
         this.route = new Route(List.of(context.domainId()), List.of());
     }
 
-    /** Sends the first signal along the current route. {@code doubtful} means that it was unreachable a moment ago. */
-    abstract void tryRoute(boolean doubtful);
+    /** Sends the first signal along the current route. */
+    abstract void tryRoute(boolean wasUnreachable);
 
-    /** Ends whatever is in flight on the current route. */
-    abstract void abandonRoute();
+    /** Handles a quote of the current route that is within the price limit. */
+    abstract void onRouteAvailable(List<Offer> offers);
 
-    abstract void resendIfSilent(long nowMs);
+    /** Returns whether the outcome may be a refusal that its domains have not recorded. */
+    abstract boolean acceptsUnrecordedRefusal();
+
+    /** Handles a signal for an attempt that the subclass has created. */
+    void onAttemptSignal(Signal signal) {}
+
+    /** Ends the attempts that the subclass has created. */
+    void abandonAttempts() {}
+
+    void resendIfSilent(long nowMs) {}
 
     /** {@code byOrigin} means that the refusal is the coordinator's own, so no domain has recorded it. */
     abstract void finishRefused(Reservation refused, boolean byOrigin);
 
     final void start() {
-        if (!selectRoute(false)) {
+        RouteSearch.Selection selection = selectRoute();
+        if (selection instanceof RouteSearch.Exhausted) {
             refuse(
                     createRefusal(
                             Refusal.Reason.NO_ROUTE,
                             "no route leads to " + reservation.getDestination() + describeConstraint()),
                     true);
+        } else {
+            followSelection(selection, false);
         }
     }
 
@@ -78,16 +110,46 @@ abstract class Negotiation extends Operation {
     final void checkProgress(long nowMs) {
         // Under overload the answer is on its way, and a refusal would waste the work that is queued for it.
         long extensionMs = coordinator.getShedder().isAnsweringSlowly(nowMs) ? MAX_EXTENSION_MS : 0;
-        if (nowMs - startMs < DEADLINE_MS + extensionMs) {
-            resendIfSilent(nowMs);
-        } else {
+        long deadlineMs = DEADLINE_MS + extensionMs;
+        long ageMs = nowMs - startMs;
+        if (ageMs >= deadlineMs) {
             refuse(
                     unreachable != null
                             ? unreachable
-                            : createRefusal(
-                                    Refusal.Reason.TIMEOUT, "no route was settled within " + (nowMs - startMs) + " ms"),
+                            : createRefusal(Refusal.Reason.TIMEOUT, "no route was settled within " + ageMs + " ms"),
                     true);
+        } else if (pendingPrimary != null && ageMs >= deadlineMs / 2) {
+            // A backup that cannot be checked in time must not cost the primary.
+            search.abandonProtection();
+            reroute();
+        } else if (quoteAttempt == null) {
+            resendIfSilent(nowMs);
+        } else if (nowMs - quoteSendMs >= coordinator.getResendIntervalMs(startMs, nowMs)) {
+            sendQuote();
         }
+    }
+
+    @Override
+    final void onSignal(Signal signal) {
+        if (quoteAttempt == null) {
+            onAttemptSignal(signal);
+            return;
+        }
+        switch (signal.getType()) {
+            case CLEAR -> onQuoteClear(signal);
+            case BLOCKED -> onRefusal(signal.getRefusal(), acceptsUnrecordedRefusal());
+            case UNREACHABLE -> onUnreachable(signal.getRefusal());
+            default -> {}
+        }
+    }
+
+    /** Starts or repeats a quote of the current route. No other attempt is in flight meanwhile. */
+    final void sendQuote() {
+        if (quoteAttempt == null) {
+            quoteAttempt = createAttempt();
+        }
+        quoteSendMs = context.getNowMs();
+        coordinator.getParticipant().sendFromOrigin(quoteAttempt, Signal.Type.QUOTE);
     }
 
     /** Returns a new attempt on the current route, whose signals come to this operation. */
@@ -115,42 +177,48 @@ abstract class Negotiation extends Operation {
     final void onRefusal(Refusal refusal, boolean recorded) {
         markReachable();
         coordinator.noteRefusal(refusal);
-        if (search.tryToAvoid(route, refusal, refusal.getDomain())) {
-            reroute();
-        } else if (recorded) {
-            refuse(refusal, false);
+        if (!lastRoute) {
+            search.addRefusal(route, refusal);
         }
+        routeAround(refusal, recorded);
     }
 
     final void onUnreachable(Refusal refusal) {
         unreachable = refusal;
         coordinator.getShedder().markBlocked(this);
-        search.addUnreachableBorder(route, refusal.getDomain());
-        reroute();
+        if (lastRoute) {
+            abandonRoute();
+            setTimer(UNREACHABLE_RETRY_MS, () -> tryRoute(true));
+        } else {
+            search.addUnreachableBorder(route, refusal.getDomain());
+            reroute();
+        }
     }
 
     final void markReachable() {
         unreachable = null;
     }
 
-    /** Returns the reservation with its path and prices, or null if they exceed the limit and it was dealt with. */
-    final Reservation.@Nullable Builder acceptOffers(List<Offer> offers) {
-        if (!Offers.isWithinPriceLimit(reservation, offers)) {
-            Refusal refusal = createRefusal(
-                    Refusal.Reason.PRICE,
-                    "total_micros=" + Billing.sumPrices(offers) + " exceeds max_price_micros="
-                            + reservation.getRequest().getMaxPriceMicros());
-            String dearestDomain = route.getTransitDomains().stream()
-                    .max(Comparator.comparingLong(domain ->
-                            offers.get(route.domains().indexOf(domain)).getPriceMicros()))
-                    .orElse("");
-            if (search.tryToAvoid(route, refusal, dearestDomain)) {
-                reroute();
-            } else {
-                refuse(refusal, true);
-            }
-            return null;
+    /** Returns whether the offers in {@code answer} are within the price limit. If not, the route counts as refused. */
+    final boolean checkPrice(Signal answer, boolean recorded) {
+        if (Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
+            return true;
         }
+        long maxPriceMicros = reservation.getRequest().getMaxPriceMicros();
+        // Prices are learned one route at a time, and holds for that would fill the ledgers.
+        quotesFirst = true;
+        search.addPriceRefusal(route, answer, maxPriceMicros);
+        routeAround(
+                createRefusal(
+                        Refusal.Reason.PRICE,
+                        "total_micros=" + Billing.sumPrices(answer.getOffersList()) + " exceeds max_price_micros="
+                                + maxPriceMicros),
+                recorded);
+        return false;
+    }
+
+    /** Returns the reservation with the current route and its prices. */
+    final Reservation.Builder createPricedOutcome(List<Offer> offers) {
         return Offers.addPrices(createOutcome(), route.domains(), offers);
     }
 
@@ -168,32 +236,111 @@ abstract class Negotiation extends Operation {
         timerGeneration++;
     }
 
-    private void reroute() {
-        cancelTimer();
-        abandonRoute();
-        if (!selectRoute(false)) {
-            setTimer(UNREACHABLE_RETRY_MS, this::retryUnreachableRoutes);
+    private void onQuoteClear(Signal answer) {
+        markReachable();
+        if (!checkPrice(answer, acceptsUnrecordedRefusal())) {
+            return;
         }
+        Route primary = pendingPrimary;
+        abandonRoute();
+        if (primary == null) {
+            onRouteAvailable(answer.getOffersList());
+        } else {
+            availableBackup = route;
+            tryPrimary(primary);
+        }
+    }
+
+    private void routeAround(Refusal refusal, boolean recorded) {
+        RouteSearch.Selection selection = lastRoute ? new RouteSearch.Exhausted() : selectRoute();
+        boolean timeout = refusal.getReason() == Refusal.Reason.TIMEOUT;
+        if (selection instanceof RouteSearch.Exhausted || (timeout && selection instanceof RouteSearch.Incomplete)) {
+            lastRoute = true;
+            if (recorded) {
+                refuse(refusal, refusal.getReason() == Refusal.Reason.PRICE);
+            } else if (quoteAttempt != null) {
+                // The domains must have recorded the decisions that the client sees.
+                abandonRoute();
+                tryRoute(false);
+            }
+            return;
+        }
+        if (earlierRefusals.size() < MAX_EARLIER_REFUSALS) {
+            earlierRefusals.add(refusal.toBuilder().clearOtherFullLinks().build());
+        }
+        abandonRoute();
+        boolean longSearch = search.getRefusalCount() >= MAX_UNQUOTED_REFUSALS;
+        quotesFirst |= longSearch;
+        if (longSearch
+                && refusal.getDomain().equals(context.domainId())
+                && refusal.getReason() != Refusal.Reason.PRICE) {
+            // This domain's own refusals need no I/O, so the search would otherwise never yield the state thread.
+            setTimer(1, () -> followSelection(selection, false));
+        } else {
+            followSelection(selection, false);
+        }
+    }
+
+    private void reroute() {
+        abandonRoute();
+        followSelection(selectRoute(), false);
     }
 
     private void retryUnreachableRoutes() {
         search.clearUnreachableBorders();
-        if (!selectRoute(true)) {
-            setTimer(UNREACHABLE_RETRY_MS, this::retryUnreachableRoutes);
+        followSelection(selectRoute(), true);
+    }
+
+    private RouteSearch.Selection selectRoute() {
+        return search.selectRoute(coordinator::avoidsFullLinks);
+    }
+
+    private void followSelection(RouteSearch.Selection selection, boolean wasUnreachable) {
+        recentlyUnreachable = wasUnreachable;
+        switch (selection) {
+            case RouteSearch.Candidate(Route primary, Route backup) -> {
+                if (backup == null || backup.equals(availableBackup)) {
+                    tryPrimary(primary);
+                } else {
+                    pendingPrimary = primary;
+                    route = backup;
+                    sendQuote();
+                }
+            }
+            case RouteSearch.Incomplete(String cause) ->
+                refuse(
+                        createRefusal(
+                                Refusal.Reason.TIMEOUT,
+                                "the route search ended after " + search.getRefusalCount()
+                                        + " refusals although a route may remain: " + cause),
+                        true);
+            // Without a new refusal, only a change of the directory exhausts the routes.
+            case RouteSearch.Unreachable _, RouteSearch.Exhausted _ ->
+                setTimer(UNREACHABLE_RETRY_MS, this::retryUnreachableRoutes);
         }
     }
 
-    private boolean selectRoute(boolean doubtful) {
-        Route next = search.findReachableRoute(coordinator::avoidsFullLinks);
-        if (next != null) {
-            route = next;
-            tryRoute(doubtful);
+    private void tryPrimary(Route primary) {
+        route = primary;
+        if (quotesFirst) {
+            sendQuote();
+        } else {
+            tryRoute(recentlyUnreachable);
         }
-        return next != null;
+    }
+
+    /** Ends whatever is in flight on the current route. */
+    private void abandonRoute() {
+        cancelTimer();
+        abandonAttempts();
+        pendingPrimary = null;
+        if (quoteAttempt != null) {
+            coordinator.unregisterAttempt(quoteAttempt);
+            quoteAttempt = null;
+        }
     }
 
     private void refuse(Refusal refusal, boolean byOrigin) {
-        cancelTimer();
         abandonRoute();
         Reservation.Builder refused =
                 createOutcome().setPhase(Reservation.Phase.REFUSED).setRefusal(refusal);
@@ -207,10 +354,7 @@ abstract class Negotiation extends Operation {
     }
 
     private Reservation.Builder createOutcome() {
-        return reservation.toBuilder()
-                .clearPath()
-                .addAllPath(route.links())
-                .addAllEarlierRefusals(search.getRefusals());
+        return reservation.toBuilder().clearPath().addAllPath(route.links()).addAllEarlierRefusals(earlierRefusals);
     }
 
     private Refusal createRefusal(Refusal.Reason reason, String detail) {

@@ -1,27 +1,57 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.routing.Exclusions;
 import io.bwbroker.core.routing.Route;
-import io.bwbroker.core.routing.Router;
+import io.bwbroker.core.routing.RouteFinder;
+import io.bwbroker.core.routing.SearchBudget;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The crankback history of one request: what its next route must avoid, and what it avoids while it is unreachable. */
+/** Selects the routes that one request tries, until it has proved that none is left or has reached a limit. */
 final class RouteSearch {
-    private static final int MAX_REFUSED_ROUTES = 16;
+    /** The result of one selection. */
+    sealed interface Selection {}
+
+    /** {@code backup} is null unless the request is protectable and a diverse pair may be admitted. */
+    record Candidate(Route route, @Nullable Route backup) implements Selection {}
+
+    /** Every remaining route crosses an unreachable border. */
+    record Unreachable() implements Selection {}
+
+    /** No route would be admitted. */
+    record Exhausted() implements Selection {}
+
+    /** The search ends although a route may remain. */
+    record Incomplete(String cause) implements Selection {}
+
+    private static final int MAX_REFUSAL_COUNT = 4096;
+    /** Bounds one wake-up of the state thread. The search for a diverse pair has a budget of its own. */
+    private static final long MAX_SELECTION_STEPS = 100_000;
+
+    private static final long MAX_REQUEST_STEPS = 8_000_000;
 
     private final LeaderContext context;
     private final String destinationDomain;
     private final @Nullable Route fixedRoute;
-    private final boolean protectable;
+    private final Exclusions initialExclusions;
     private final List<Exclusions.Border> unreachableBorders = new ArrayList<>();
-    private final List<Refusal> refusals = new ArrayList<>();
-    private Exclusions exclusions;
+    /** Created on first use, because most requests take their first route. */
+    private @Nullable RouteKnowledge knowledge;
+
+    private boolean protectable;
+    /** The primary of the latest pair. It stays the best choice while its backup cannot be checked. */
+    private @Nullable Route protectableRoute;
+    /** A domain that was excluded although it did not decide on the request. */
+    private @Nullable String undecidedDomain;
+
+    private int refusalCount;
+    private long stepCount;
 
     RouteSearch(
             LeaderContext context,
@@ -32,29 +62,46 @@ final class RouteSearch {
         this.context = context;
         this.destinationDomain = destinationDomain;
         this.fixedRoute = fixedRoute;
-        this.exclusions = exclusions;
-        this.protectable = protectable;
+        this.initialExclusions = exclusions;
+        this.protectable = protectable && !destinationDomain.equals(context.domainId());
     }
 
-    /** Returns the refusals that were routed around. */
-    List<Refusal> getRefusals() {
-        return refusals;
-    }
-
-    /**
-     * Returns the best route that avoids everything refused and everything unreachable. An unreachable border usually
-     * means that the domain behind it is down, so a route that avoids that domain altogether comes first.
-     */
-    @Nullable
-    Route findReachableRoute(Predicate<Route> preferred) {
-        Exclusions withoutBorders = exclusions;
-        Exclusions withoutDomains = exclusions;
-        for (Exclusions.Border border : unreachableBorders) {
-            withoutBorders = withoutBorders.withBorder(border);
-            withoutDomains = withoutDomains.withDomain(border.to());
+    /** {@code preferred} breaks ties between routes of equal length. */
+    Selection selectRoute(Predicate<Route> preferred) {
+        if (fixedRoute != null) {
+            return selectFixedRoute(fixedRoute);
         }
-        Route route = findRoute(withoutDomains, preferred);
-        return route != null || unreachableBorders.isEmpty() ? route : findRoute(withoutBorders, preferred);
+        if (knowledge == null && !protectable && unreachableBorders.isEmpty()) {
+            Route route = context.getConfig()
+                    .getRouter()
+                    .findRoute(
+                            destinationDomain,
+                            initialExclusions,
+                            preferred,
+                            context.environment().getRandom());
+            return route == null ? new Exhausted() : new Candidate(route, null);
+        }
+        if (getKnowledge().isEveryRouteExcluded()) {
+            return concludeSearch();
+        }
+        if (refusalCount >= MAX_REFUSAL_COUNT || stepCount >= MAX_REQUEST_STEPS) {
+            return new Incomplete("it reached its work limit");
+        }
+        if (refusalCount >= MAX_REFUSAL_COUNT / 2 || stepCount >= MAX_REQUEST_STEPS / 2) {
+            abandonProtection();
+        }
+        List<Exclusions> alternatives = listExclusionsByPreference();
+        Candidate pair = protectable ? selectPair(alternatives, preferred) : null;
+        return pair != null ? pair : selectSingleRoute(alternatives, preferred);
+    }
+
+    int getRefusalCount() {
+        return refusalCount;
+    }
+
+    /** Ends the search for a diverse pair, in favour of a single route. */
+    void abandonProtection() {
+        protectable = false;
     }
 
     /** Forgets what was unreachable, since it may be back. */
@@ -64,58 +111,117 @@ final class RouteSearch {
 
     void addUnreachableBorder(Route route, String unreachableDomain) {
         unreachableBorders.add(new Exclusions.Border(
-                route.domains().get(route.domains().indexOf(unreachableDomain) - 1), unreachableDomain));
+                route.getUpstreamDomain(route.domains().indexOf(unreachableDomain)), unreachableDomain));
+    }
+
+    void addRefusal(Route route, Refusal refusal) {
+        refusalCount++;
+        if (refusal.getReason() == Refusal.Reason.TIMEOUT) {
+            undecidedDomain = refusal.getDomain();
+        }
+        getKnowledge().addRefusal(route, refusal, context.getConfig().getTopology());
+    }
+
+    /** {@code answer} has the offers of {@code route}, whose total exceeds {@code maxPriceMicros}. */
+    void addPriceRefusal(Route route, Signal answer, long maxPriceMicros) {
+        refusalCount++;
+        getKnowledge().getConstraints().setMaxPriceMicros(maxPriceMicros);
+        getKnowledge().addPrices(route, answer);
+    }
+
+    private Selection selectFixedRoute(Route route) {
+        if (refusalCount > 0 || !initialExclusions.allowsRoute(route)) {
+            return new Exhausted();
+        }
+        return unreachableBorders.isEmpty() ? new Candidate(route, null) : new Unreachable();
+    }
+
+    private @Nullable Candidate selectPair(List<Exclusions> alternatives, Predicate<Route> preferred) {
+        RouteFinder finder = createFinder(preferred);
+        try {
+            for (Exclusions exclusions : alternatives) {
+                RouteFinder.Pair pair = finder.findPair(exclusions);
+                if (pair != null) {
+                    protectableRoute = pair.primary();
+                    return new Candidate(pair.primary(), pair.backup());
+                }
+            }
+            if (unreachableBorders.isEmpty()) {
+                protectableRoute = null;
+                abandonProtection();
+            }
+        } catch (SearchBudget.ExceededException e) {
+            abandonProtection();
+        } finally {
+            stepCount += finder.budget().getStepCount();
+        }
+        return null;
+    }
+
+    private Selection selectSingleRoute(List<Exclusions> alternatives, Predicate<Route> preferred) {
+        if (protectableRoute != null
+                && alternatives.getFirst().allowsRoute(protectableRoute)
+                && getKnowledge().getConstraints().allowsRoute(protectableRoute)) {
+            return new Candidate(protectableRoute, null);
+        }
+        RouteFinder finder = createFinder(preferred);
+        try {
+            for (Exclusions exclusions : alternatives) {
+                Route route = finder.findRoute(exclusions);
+                if (route != null) {
+                    return new Candidate(route, null);
+                }
+            }
+            return unreachableBorders.isEmpty()
+                            || finder.findRoute(getKnowledge().getExclusions()) == null
+                    ? concludeSearch()
+                    : new Unreachable();
+        } catch (SearchBudget.ExceededException e) {
+            return new Incomplete(Objects.requireNonNull(e.getMessage()));
+        } finally {
+            stepCount += finder.budget().getStepCount();
+        }
+    }
+
+    private Selection concludeSearch() {
+        return undecidedDomain == null ? new Exhausted() : new Incomplete(undecidedDomain + " did not decide");
     }
 
     /**
-     * Excludes a link of {@code route} or, if the refusal names none, {@code domainId}. Returns false, having changed
-     * nothing, if no other route is left to try.
+     * The last element avoids only what is refused or unreachable. An unreachable border usually means that the domain
+     * behind it is down, so a route that avoids that domain altogether comes before.
      */
-    boolean tryToAvoid(Route route, Refusal refusal, String domainId) {
-        if (fixedRoute != null || refusals.size() + 1 >= MAX_REFUSED_ROUTES) {
-            return false;
+    private List<Exclusions> listExclusionsByPreference() {
+        Exclusions withoutBorders = getKnowledge().getExclusions();
+        Exclusions withoutDomains = withoutBorders;
+        for (Exclusions.Border border : unreachableBorders) {
+            withoutBorders = withoutBorders.withBorder(border);
+            withoutDomains = border.to().equals(destinationDomain)
+                    ? withoutDomains.withBorder(border)
+                    : withoutDomains.withDomain(border.to());
         }
-        Exclusions candidate;
-        if (route.links().contains(refusal.getLink())) {
-            candidate = exclusions.withLink(refusal.getLink());
-        } else if (refusal.getLink().isEmpty() && route.getTransitDomains().contains(domainId)) {
-            candidate = exclusions.withDomain(domainId);
-        } else if (refusal.getReason() == Refusal.Reason.POLICY
-                && !route.links().isEmpty()
-                && isPathDependent(refusal)) {
-            // The first and the last domain cannot be avoided, but another border into or out of them can be tried.
-            int index = Math.max(0, route.domains().indexOf(domainId) - 1);
-            candidate = exclusions.withBorder(new Exclusions.Border(
-                    route.domains().get(index), route.domains().get(index + 1)));
-        } else {
-            return false;
+        for (String domain : getKnowledge().listFrequentlyRefusingDomains()) {
+            withoutDomains = withoutDomains.withDomain(domain);
         }
-        if (context.getConfig()
-                        .getRouter()
-                        .findRoute(
-                                destinationDomain,
-                                candidate,
-                                any -> true,
-                                context.environment().getRandom())
-                == null) {
-            return false;
-        }
-        exclusions = candidate;
-        refusals.add(refusal);
-        return true;
+        return withoutDomains.equals(withoutBorders)
+                ? List.of(withoutBorders)
+                : List.of(withoutDomains, withoutBorders);
     }
 
-    private static boolean isPathDependent(Refusal refusal) {
-        return !AdmissionControl.PATH_INDEPENDENT_RULES.contains(refusal.getRule());
+    private RouteFinder createFinder(Predicate<Route> preferred) {
+        return new RouteFinder(
+                context.getConfig().getRouter(),
+                destinationDomain,
+                getKnowledge().getConstraints(),
+                preferred,
+                context.environment().getRandom(),
+                new SearchBudget(MAX_SELECTION_STEPS));
     }
 
-    private @Nullable Route findRoute(Exclusions avoided, Predicate<Route> preferred) {
-        if (fixedRoute != null) {
-            return avoided.allowsRoute(fixedRoute) ? fixedRoute : null;
+    private RouteKnowledge getKnowledge() {
+        if (knowledge == null) {
+            knowledge = new RouteKnowledge(initialExclusions);
         }
-        Router router = context.getConfig().getRouter();
-        Route route = router.findRoute(
-                destinationDomain, avoided, preferred, context.environment().getRandom());
-        return route != null && protectable ? router.ensureProtectable(route, avoided) : route;
+        return knowledge;
     }
 }

@@ -36,9 +36,9 @@ final class Setup extends Negotiation {
     }
 
     @Override
-    void tryRoute(boolean doubtful) {
+    void tryRoute(boolean wasUnreachable) {
         backoffEndMs = 0;
-        if (doubtful) {
+        if (wasUnreachable) {
             sendProbe();
         } else {
             startHold();
@@ -46,7 +46,17 @@ final class Setup extends Negotiation {
     }
 
     @Override
-    void abandonRoute() {
+    void onRouteAvailable(List<Offer> offers) {
+        tryRoute(false);
+    }
+
+    @Override
+    boolean acceptsUnrecordedRefusal() {
+        return false;
+    }
+
+    @Override
+    void abandonAttempts() {
         abortHold();
         forgetProbe();
     }
@@ -64,10 +74,10 @@ final class Setup extends Negotiation {
     }
 
     @Override
-    void onSignal(Signal signal) {
+    void onAttemptSignal(Signal signal) {
         boolean forHold = holdAttempt != null && holdAttempt.key().equals(signal.getAttempt());
         switch (signal.getType()) {
-            case HELD -> onHeld(signal.getOffersList());
+            case HELD -> onHeld(signal);
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
             case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
             case UNREACHABLE -> onUnreachable(signal.getRefusal());
@@ -101,14 +111,13 @@ final class Setup extends Negotiation {
         coordinator.appendRefusal(refused, byOrigin).afterCommit(() -> notifyListeners(refused));
     }
 
-    private void onHeld(List<Offer> offers) {
+    private void onHeld(Signal answer) {
         LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
         coordinator.getShedder().recordAnswer(holdStartMs, context.getNowMs());
-        Reservation.Builder accepted = acceptOffers(offers);
-        if (accepted != null) {
+        if (checkPrice(answer, true)) {
             cancelTimer();
             forgetProbe();
-            coordinator.decide(this, decided, offers, accepted);
+            coordinator.decide(this, decided, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
         }
     }
 

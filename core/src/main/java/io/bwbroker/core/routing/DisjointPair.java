@@ -29,9 +29,8 @@ final class DisjointPair {
 
     private DisjointPair() {}
 
-    /** Returns the shorter route of the pair, or null if no pair exists. */
-    static @Nullable List<Arc> findShorterRoute(
-            Topology topology, int origin, int destination, Predicate<Arc> allowed) {
+    /** Returns both routes, the shorter first, or an empty list if no pair exists. */
+    static List<List<Arc>> findRoutes(Topology topology, int origin, int destination, Predicate<Arc> allowed) {
         List<Edge> edges = new ArrayList<>();
         for (int index = 0; index < topology.getDomainCount(); index++) {
             edges.add(new Edge(2 * index, 2 * index + 1, null));
@@ -43,7 +42,7 @@ final class DisjointPair {
         }
         for (int unit = 0; unit < 2; unit++) {
             if (!augmentFlow(edges, 2 * topology.getDomainCount(), 2 * origin + 1, 2 * destination)) {
-                return null;
+                return List.of();
             }
         }
         List<Arc> usedArcs = edges.stream()
@@ -54,8 +53,8 @@ final class DisjointPair {
         return usedArcs.stream()
                 .filter(arc -> arc.from() == origin)
                 .map(first -> followArcs(usedArcs, first, destination))
-                .min(Comparator.comparingInt(List::size))
-                .orElseThrow();
+                .sorted(Comparator.comparingInt(List::size))
+                .toList();
     }
 
     /** Sends one unit along a cheapest residual path, found with Bellman-Ford because used edges have negative cost. */

@@ -13,7 +13,11 @@ public record Exclusions(Set<String> links, Set<String> domains, Set<Border> bor
     public record Border(String from, String to) {}
 
     public Exclusions withLink(String linkId) {
-        return new Exclusions(addAll(links, List.of(linkId)), domains, borders);
+        return withLinks(List.of(linkId));
+    }
+
+    public Exclusions withLinks(Collection<String> linkIds) {
+        return new Exclusions(addAll(links, linkIds), domains, borders);
     }
 
     public Exclusions withDomain(String domainId) {

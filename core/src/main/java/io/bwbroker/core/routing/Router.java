@@ -51,15 +51,16 @@ public final class Router {
         return route;
     }
 
-    /** Returns {@code route} if a route diverse from it exists, else one of a diverse pair, else {@code route}. */
-    public Route ensureProtectable(Route route, Exclusions exclusions) {
-        int destinationIndex = topology.findIndex(route.domains().getLast());
-        if (search(destinationIndex, createFilter(exclusions.withRoute(route))).lengths[destinationIndex] >= 0) {
-            return route;
-        }
-        List<Arc> arcs =
-                DisjointPair.findShorterRoute(topology, originIndex, destinationIndex, createFilter(exclusions));
-        return arcs == null || arcs.size() >= Limits.MAX_PATH_DOMAINS ? route : topology.createRoute(originIndex, arcs);
+    /** Returns two diverse routes of least total length, the shorter first, or an empty list if there are none. */
+    List<Route> findDiverseRoutes(String destination, Exclusions exclusions) {
+        return DisjointPair.findRoutes(topology, originIndex, topology.findIndex(destination), createFilter(exclusions))
+                .stream()
+                .map(arcs -> topology.createRoute(originIndex, arcs))
+                .toList();
+    }
+
+    Topology getTopology() {
+        return topology;
     }
 
     private Predicate<Arc> createFilter(Exclusions exclusions) {

@@ -24,6 +24,7 @@ public final class Topology {
     private final List<String> domainIds = new ArrayList<>();
     private final Map<String, Integer> domainIndexes = new HashMap<>();
     private final Map<String, OwnedLink> links = new HashMap<>();
+    private final Map<String, List<String>> ownedLinkIds = new HashMap<>();
     private final Map<String, String> siteDomains = new HashMap<>();
     private final List<List<Arc>> outgoingArcs = new ArrayList<>();
     private final List<List<Arc>> incomingArcs = new ArrayList<>();
@@ -42,6 +43,9 @@ public final class Topology {
                 int b = findIndex(link.getB());
                 if (a >= 0 && b >= 0) {
                     links.put(link.getId(), new OwnedLink(link, domain.getId()));
+                    ownedLinkIds
+                            .computeIfAbsent(domain.getId(), _ -> new ArrayList<>())
+                            .add(link.getId());
                     addArc(new Arc(link.getId(), a, b));
                     if (!link.getOneWay()) {
                         addArc(new Arc(link.getId(), b, a));
@@ -69,6 +73,11 @@ public final class Topology {
     public @Nullable String findLinkOwner(String linkId) {
         OwnedLink owned = links.get(linkId);
         return owned == null ? null : owned.owner;
+    }
+
+    /** Returns the IDs of the inter-domain links that {@code domainId} owns. */
+    public List<String> listOwnedLinks(String domainId) {
+        return ownedLinkIds.getOrDefault(domainId, List.of());
     }
 
     /** Returns where the link leads from {@code domainId}, or null if it carries nothing from there. */
@@ -111,6 +120,10 @@ public final class Topology {
 
     int getDomainCount() {
         return domainIds.size();
+    }
+
+    int getLinkCount() {
+        return links.size();
     }
 
     String getDomainId(int index) {

@@ -183,7 +183,7 @@ public final class Participant implements NeighbourListener {
                     probes.onProbe(local, signal.getType());
                 }
             }
-            case CLEAR -> probes.onClear(local, signal.getOffersList());
+            case CLEAR -> probes.onClear(local, signal);
             case PROBE_REFUSED -> probes.onProbeRefused(local, signal.getRefusal());
             case BLOCKED, BUSY, OVERLOADED, QUEUED, UNREACHABLE -> {
                 probes.forgetProbe(local, signal.getType());

@@ -10,11 +10,9 @@ import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ final class ProbeHandler {
     /** {@code type} is {@code PROBE} or {@code QUOTE}. */
     void onProbe(LocalAttempt local, Signal.Type type) {
         if (local.isLast()) {
-            answerClear(local, type, List.of());
+            answerClear(local, type, Signal.getDefaultInstance());
         } else if (checkOwnSegment(local, type) != null && !sender.reportIfUnreachable(local)) {
             forwardedProbes.put(local.key(), type);
             if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
@@ -49,10 +47,10 @@ final class ProbeHandler {
         }
     }
 
-    void onClear(LocalAttempt local, List<Offer> downstreamOffers) {
+    void onClear(LocalAttempt local, Signal downstreamAnswer) {
         Signal.Type type = forwardedProbes.remove(local.key());
         if (type != null) {
-            answerClear(local, type, downstreamOffers);
+            answerClear(local, type, downstreamAnswer);
         }
     }
 
@@ -79,7 +77,7 @@ final class ProbeHandler {
         }
     }
 
-    private void answerClear(LocalAttempt local, Signal.Type type, List<Offer> downstreamOffers) {
+    private void answerClear(LocalAttempt local, Signal.Type type, Signal downstreamAnswer) {
         Verdict.Admissible verdict = checkOwnSegment(local, type);
         if (verdict == null) {
             return;
@@ -87,12 +85,14 @@ final class ProbeHandler {
         if (type == Signal.Type.PROBE && verdict.contended()) {
             sender.sendUpstream(local, Signal.Type.BUSY);
         } else {
-            sender.sendUpstream(
-                    local,
-                    createSignal(Signal.Type.CLEAR, local)
-                            .addOffers(verdict.offer())
-                            .addAllOffers(downstreamOffers)
-                            .build());
+            Signal.Builder answer = createSignal(Signal.Type.CLEAR, local)
+                    .addOffers(verdict.offer())
+                    .addAllOffers(downstreamAnswer.getOffersList());
+            if (type == Signal.Type.QUOTE) {
+                answer.addPriceScopes(context.getConfig().getAdmission().getPriceScope(local))
+                        .addAllPriceScopes(downstreamAnswer.getPriceScopesList());
+            }
+            sender.sendUpstream(local, answer.build());
         }
     }
 

@@ -1,13 +1,16 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.Limits;
+import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.admission.RefusalScopes;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what a neighbour has sent against the path that the signal carries. */
@@ -25,7 +28,11 @@ final class SignalValidator {
         }
         int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
         return switch (signal.getType()) {
-            case HELD, CLEAR -> findOfferProblem(signal, downstreamCount);
+            case HELD -> findOfferProblem(signal, downstreamCount);
+            case CLEAR ->
+                hasValidPriceScopes(signal)
+                        ? findOfferProblem(signal, downstreamCount)
+                        : "price_scopes is out of range";
             case COMMIT -> findOfferProblem(signal, downstreamCount + 1);
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
             case RELEASE ->
@@ -66,16 +73,32 @@ final class SignalValidator {
             case TIMEOUT -> signal.getType() == Signal.Type.REFUSED;
             default -> false;
         };
-        String link = refusal.getLink();
-        boolean validLink =
-                link.isEmpty() || attempt.getLinksList().contains(link) || link.equals(attempt.getDestination());
+        int index = attempt.getDomainsList().indexOf(refusal.getDomain());
         boolean validText = refusal.getDetail().length() <= Limits.MAX_DETAIL_LENGTH
                 && (refusal.getRule().isEmpty() || Identifiers.isValidName(refusal.getRule()));
         return validReason
-                        && validLink
                         && validText
-                        && attempt.getDomainsList().indexOf(refusal.getDomain()) > local.index()
+                        && index > local.index()
+                        && (refusal.getLink().isEmpty() || isAdjacentLink(attempt, index, refusal.getLink()))
+                        && areValidNames(refusal.getOtherFullLinksList(), RefusalScopes.MAX_OTHER_FULL_LINKS)
                 ? null
                 : "the refusal does not fit the path";
+    }
+
+    /** Returns whether the path enters or leaves the domain at {@code index}, which is not 0, on {@code linkId}. */
+    private static boolean isAdjacentLink(Attempt attempt, int index, String linkId) {
+        return linkId.equals(attempt.getLinks(index - 1))
+                || linkId.equals(index < attempt.getLinksCount() ? attempt.getLinks(index) : attempt.getDestination());
+    }
+
+    private static boolean hasValidPriceScopes(Signal signal) {
+        return signal.getPriceScopesCount() <= signal.getOffersCount()
+                && signal.getPriceScopesList().stream()
+                        .allMatch(scope -> areValidNames(
+                                scope.getExceptedNeighboursList(), AdmissionControl.MAX_EXCEPTED_NEIGHBOURS));
+    }
+
+    private static boolean areValidNames(List<String> names, int maxCount) {
+        return names.size() <= maxCount && names.stream().allMatch(Identifiers::isValidName);
     }
 }

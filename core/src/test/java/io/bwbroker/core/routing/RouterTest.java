@@ -43,11 +43,13 @@ class RouterTest {
     }
 
     @Test
-    void findsADiversePairWhereTheShortestRouteBlocksOne() {
+    void findsADiversePairWhereTheShortestRouteBlocksOne() throws SearchBudget.ExceededException {
         Router router = createRouter("a-b", "b-c", "c-z", "b-d", "d-e", "e-z", "a-f", "f-g", "g-c");
         Route shortest = findRoute(router, "z", Exclusions.NONE);
         assertThat(findRoute(router, "z", Exclusions.NONE.withRoute(shortest))).isNull();
-        Route primary = router.ensureProtectable(shortest, Exclusions.NONE);
+        Route primary = new RouteFinder(router, "z", new RouteConstraints(), _ -> true, random, new SearchBudget(1000))
+                .findPair(Exclusions.NONE)
+                .primary();
         Route backup = findRoute(router, "z", Exclusions.NONE.withRoute(primary));
         assertThat(List.of(primary.domains(), backup.domains()))
                 .containsExactlyInAnyOrder(List.of("a", "b", "d", "e", "z"), List.of("a", "f", "g", "c", "z"));

@@ -77,7 +77,13 @@ public final class FederationSpec {
     }
 
     public FederationSpec addLink(String id, String ownerId, String otherId, long capacityMbps) {
-        Link link = Link.newBuilder().setId(id).setA(ownerId).setB(otherId).build();
+        return addLink(Link.newBuilder().setId(id).setA(ownerId).setB(otherId).build(), ownerId, capacityMbps);
+    }
+
+    /** {@code ownerId} is one end of {@code link}. */
+    public FederationSpec addLink(Link link, String ownerId, long capacityMbps) {
+        String id = link.getId();
+        String otherId = link.getA().equals(ownerId) ? link.getB() : link.getA();
         links.put(id, link);
         descriptors.get(ownerId).addLinks(link);
         configs.get(ownerId).addCapacities(createCapacity(id, capacityMbps));
@@ -94,7 +100,7 @@ public final class FederationSpec {
         return List.copyOf(configs.keySet());
     }
 
-    /** {@code Link.a} is the owner. */
+    /** {@code Link.a} is the owner, unless another was given. */
     public List<Link> listLinks() {
         return new ArrayList<>(links.values());
     }
