@@ -10,6 +10,7 @@ package io.bwbroker.node.api;
  * @param listingTimeoutMs for a whole listing, which pins a store snapshot
  * @param maxBufferedBytes of requests and unsent responses, over all connections
  * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call
+ * @param maxListingCount of unfinished listings of one caller
  */
 public record ApiLimits(
         long requestTimeoutMs,
@@ -24,10 +25,11 @@ public record ApiLimits(
     public static final int MAX_BODY_BYTES = 64 << 10;
     public static final int MAX_HEADER_BYTES = 8 << 10;
 
-    /** With a token of {@link #MAX_AUTHORIZATION_BYTES}, it leaves a forwarded call within the header limit. */
+    /** With the two header limits below, it leaves a forwarded call within the header limit. */
     public static final int MAX_TARGET_BYTES = 4 << 10;
 
     public static final int MAX_AUTHORIZATION_BYTES = 1 << 10;
+    public static final int MAX_ACCEPT_BYTES = 2 << 10;
     public static final int MAX_STREAM_COUNT = 16_384;
 
     public static final ApiLimits DEFAULT =

@@ -166,7 +166,10 @@ public final class Call {
 
     void runHandler(Credential caller) {
         credential = caller;
-        runGuarded(() -> match.route().handler().accept(this));
+        runGuarded(() -> {
+            match.route().checkRequest(exchange);
+            match.route().handler().accept(this);
+        });
     }
 
     /** Stops counting the call toward the limit of unanswered calls. */

@@ -61,16 +61,13 @@ final class Dispatcher implements ConnectionSet.Handler {
 
     @Override
     public void handleRequest(Exchange exchange) {
-        String uri = exchange.getUri();
-        int queryIndex = uri.indexOf('?');
-        String path = queryIndex < 0 ? uri : uri.substring(0, queryIndex);
-        RouteTable.Match match = routes.findMatch(exchange.getMethod(), path);
+        RouteTable.Match match = routes.findMatch(exchange);
         AsciiString authorization = exchange.getAuthorization();
-        if (uri.length() > ApiLimits.MAX_TARGET_BYTES) {
+        if (exchange.getUri().length() > ApiLimits.MAX_TARGET_BYTES) {
             exchange.respond(
                     Response.createProblem(414, "the path and query exceed " + ApiLimits.MAX_TARGET_BYTES + " bytes"));
         } else if (match == null) {
-            exchange.respond(describeMissingRoute(exchange.getMethod(), path));
+            exchange.respond(describeMissingRoute(exchange.getMethod(), RouteTable.getPath(exchange)));
         } else if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match).runHandler(Credential.getDefaultInstance());
         } else if (authorization == null || !Authenticator.isBearer(authorization)) {
@@ -80,6 +77,13 @@ final class Dispatcher implements ConnectionSet.Handler {
         } else {
             dispatchCall(admitCall(exchange, match));
         }
+    }
+
+    @Override
+    public int getMaxBodyBytes(Exchange exchange) {
+        return routes.getMaxBodyBytes(
+                exchange,
+                findCredential(exchange, context.broker().getLocalView().getConfig()));
     }
 
     @Override
@@ -152,8 +156,8 @@ final class Dispatcher implements ConnectionSet.Handler {
 
     private void dispatchCall(Call call) {
         if (context.replica().getStatus().role() == Replica.Role.LEADER) {
-            Credential credential =
-                    findCredential(call, context.broker().getLocalView().getConfig());
+            Credential credential = findCredential(
+                    call.getExchange(), context.broker().getLocalView().getConfig());
             if (credential == null) {
                 recheckToken(call);
             } else {
@@ -185,7 +189,7 @@ final class Dispatcher implements ConnectionSet.Handler {
                 callback -> context.broker().read(DomainView::getConfig, callback),
                 config -> {
                     tokenRecheckCount--;
-                    Credential credential = findCredential(call, config);
+                    Credential credential = findCredential(call.getExchange(), config);
                     if (credential == null) {
                         call.respond(Problems.UNKNOWN_TOKEN);
                     } else {
@@ -198,15 +202,16 @@ final class Dispatcher implements ConnectionSet.Handler {
                 });
     }
 
-    private @Nullable Credential findCredential(Call call, DomainConfig config) {
-        AsciiString authorization = call.getExchange().getAuthorization();
-        return authorization == null ? null : authenticator.findCredential(config, authorization);
+    private @Nullable Credential findCredential(Exchange exchange, DomainConfig config) {
+        AsciiString authorization = exchange.getAuthorization();
+        return authorization == null || !Authenticator.isBearer(authorization)
+                ? null
+                : authenticator.findCredential(config, authorization);
     }
 
     private static void authorizeCall(Call call, Credential credential) {
-        Access access = call.getRoute().access();
         boolean operator = credential.getCustomer().isEmpty();
-        if (access == (operator ? Access.CUSTOMER : Access.OPERATOR)) {
+        if (!call.getRoute().permits(credential)) {
             call.respond(Response.createProblem(
                     403, "this call needs " + (operator ? "a customer token" : "an operator token")));
         } else {

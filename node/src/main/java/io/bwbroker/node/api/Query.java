@@ -23,21 +23,23 @@ public final class Query {
     }
 
     public void rejectUnknownParameters(List<String> knownNames) {
-        for (String name : parameters.keySet()) {
+        parameters.forEach((name, values) -> {
             if (!knownNames.contains(name)) {
                 throw new InvalidInputException(
-                        name, "is not a known parameter; the parameters are " + String.join(", ", knownNames));
+                        name,
+                        knownNames.isEmpty()
+                                ? "is not a known parameter; this call has no query parameters"
+                                : "is not a known parameter; the parameters are " + String.join(", ", knownNames));
             }
-        }
+            if (values.size() > 1) {
+                throw new InvalidInputException(name, "occurs more than once");
+            }
+        });
     }
 
     /** Returns the empty string for an absent parameter. */
     public String getString(String name) {
-        List<String> values = parameters.getOrDefault(name, List.of(""));
-        if (values.size() > 1) {
-            throw new InvalidInputException(name, "occurs more than once");
-        }
-        return values.getFirst();
+        return parameters.getOrDefault(name, List.of("")).getFirst();
     }
 
     /** Returns one of {@code choices}, or the empty string for an absent parameter. */
@@ -60,8 +62,9 @@ public final class Query {
         }
     }
 
+    /** Also accepts an offset without a colon, as generated Python clients send it. */
     public long getTimeS(String name, long defaultTimeS) {
-        String text = getString(name);
+        String text = getString(name).replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2");
         return text.isEmpty() ? defaultTimeS : Timestamps.parseTime(name, text);
     }
 }

@@ -1,5 +1,7 @@
 package io.bwbroker.node.api;
 
+import io.bwbroker.node.api.http.Exchange;
+import io.bwbroker.proto.Credential;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,9 @@ public final class RouteTable {
     }
 
     @Nullable
-    Match findMatch(String method, String path) {
+    Match findMatch(Exchange exchange) {
+        String method = exchange.getMethod();
+        String path = getPath(exchange);
         for (Entry entry : entries) {
             String parameter = entry.route().method().equals(method) ? entry.matchParameter(path) : null;
             if (parameter != null) {
@@ -50,6 +54,20 @@ public final class RouteTable {
             }
         }
         return null;
+    }
+
+    static String getPath(Exchange exchange) {
+        String uri = exchange.getUri();
+        int queryIndex = uri.indexOf('?');
+        return queryIndex < 0 ? uri : uri.substring(0, queryIndex);
+    }
+
+    /** Returns 0 unless {@code credential} permits the call. */
+    int getMaxBodyBytes(Exchange exchange, @Nullable Credential credential) {
+        Match match = findMatch(exchange);
+        return match != null && credential != null && match.route().permits(credential)
+                ? match.route().maxBodyBytes()
+                : 0;
     }
 
     List<String> listMethods(String path) {

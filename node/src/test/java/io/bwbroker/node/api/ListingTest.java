@@ -150,6 +150,35 @@ class ListingTest extends DomainFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void unreadListingsOfCustomerBlockNoOtherCaller(int nodeIndex) throws Exception {
+        startWithCharges(0);
+        domain.run(() -> IntStream.range(0, 1_000).forEach(index -> {
+            String requestId = "%0128d".formatted(index);
+            Reservation.Builder reservation =
+                    Reservation.newBuilder().setCustomer("jelvane").setRequestId(requestId);
+            store.put(
+                    StoreKeys.createReservationKey("jelvane", requestId),
+                    reservation.setPhase(Reservation.Phase.CONFIRMED).build());
+        }));
+        ApiClient client = domain.createClient(nodeIndex, HTTP_2, CUSTOMER_TOKEN);
+        try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
+            for (int index = 0; index < maxListingCount; index++) {
+                assertThat(socket.readStatus(
+                                socket.writeRequest("GET", "/v1/reservations?limit=1000", CUSTOMER_TOKEN, "")))
+                        .isEqualTo(200);
+            }
+
+            client.get("/v1/reservations").expectJson(429);
+            client.withToken(TestDomain.OTHER_CUSTOMER_TOKEN)
+                    .get("/v1/reservations")
+                    .expectJson(200);
+            assertThat(client.withToken(OPERATOR_TOKEN).get("/v1/domain/tokens").expectLines())
+                    .hasSize(3);
+        }
+    }
+
     @Test
     void boundsDurationOfListing() throws Exception {
         listingTimeoutMs = -1;

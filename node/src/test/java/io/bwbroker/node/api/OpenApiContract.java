@@ -65,7 +65,7 @@ final class OpenApiContract {
         } else if (mediaType.endsWith("json")) {
             checkJson(schema, response.body());
         }
-        if (response.statusCode() < 300 && operation.has("requestBody")) {
+        if (response.statusCode() < 300 && operation.has("requestBody") && !requestBody.isEmpty()) {
             checkJson(operation.at("/requestBody/content/application~1json/schema"), requestBody);
         }
     }

@@ -27,6 +27,7 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     ApiServer server;
     final AtomicInteger transferCount = new AtomicInteger();
 
+    final List<Integer> transferTargets = new CopyOnWriteArrayList<>();
     private final TestDomain domain;
     private final List<Consumer<Status>> listeners = new ArrayList<>();
     private Status status = new Status(Role.CANDIDATE, 0, -1, false);
@@ -73,6 +74,17 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     @Override
     public void transferLeadership() {
         transferCount.incrementAndGet();
+    }
+
+    @Override
+    public void transferLeadership(int targetIndex) {
+        transferTargets.add(targetIndex);
+    }
+
+    /** The third member counts as disconnected. */
+    @Override
+    public boolean canLead(int memberIndex) {
+        return memberIndex < 2;
     }
 
     @Override

@@ -204,6 +204,10 @@ final class LeaderConnection extends Http2EventAdapter {
                 .path(exchange.getUri())
                 .add(HttpHeaderNames.AUTHORIZATION, Objects.requireNonNull(exchange.getAuthorization()))
                 .add(Exchange.FORWARDED_HEADER, "1");
+        CharSequence accept = exchange.getAccept();
+        if (accept != null) {
+            headers.add(HttpHeaderNames.ACCEPT, accept);
+        }
         relays.put(streamId, new Relay(streamId, call));
         ChannelHandlerContext context = target.context();
         byte[] body = exchange.getBody();

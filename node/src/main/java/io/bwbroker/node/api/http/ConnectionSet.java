@@ -24,6 +24,9 @@ public final class ConnectionSet {
         /** Receives a complete request and answers it, possibly later. Must not throw. */
         void handleRequest(Exchange exchange);
 
+        /** Is called only for a body above {@link ApiLimits#MAX_BODY_BYTES}, which applies if the result is lower. */
+        int getMaxBodyBytes(Exchange exchange);
+
         @Nullable
         AsciiString getLeaderUrl();
 

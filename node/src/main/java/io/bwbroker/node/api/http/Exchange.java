@@ -27,10 +27,12 @@ public abstract class Exchange {
     private final String method;
     private final String uri;
     private final @Nullable AsciiString authorization;
+    private final @Nullable CharSequence accept;
     private final boolean forwarded;
     private final long startMs;
     private byte[] body = EMPTY_BODY;
     private int bodyLength;
+    private int maxBodyBytes = ApiLimits.MAX_BODY_BYTES;
     private long bufferedBytes;
     private long writeStartMs = NOT_WAITING;
     private boolean received;
@@ -40,11 +42,17 @@ public abstract class Exchange {
     private @Nullable Runnable closeListener;
 
     Exchange(
-            Connection connection, String method, String uri, @Nullable CharSequence authorization, boolean forwarded) {
+            Connection connection,
+            String method,
+            String uri,
+            @Nullable CharSequence authorization,
+            @Nullable CharSequence accept,
+            boolean forwarded) {
         this.connection = connection;
         this.method = method;
         this.uri = uri;
         this.authorization = authorization == null ? null : AsciiString.of(authorization);
+        this.accept = accept;
         this.forwarded = forwarded;
         this.startMs = connection.getConnectionSet().getTimeMs();
     }
@@ -61,6 +69,10 @@ public abstract class Exchange {
         return authorization;
     }
 
+    public @Nullable CharSequence getAccept() {
+        return accept;
+    }
+
     public boolean isForwarded() {
         return forwarded;
     }
@@ -70,7 +82,10 @@ public abstract class Exchange {
     }
 
     public int getRequestBytes() {
-        return uri.length() + body.length + (authorization == null ? 0 : authorization.length());
+        return uri.length()
+                + body.length
+                + (authorization == null ? 0 : authorization.length())
+                + (accept == null ? 0 : accept.length());
     }
 
     public boolean isClosed() {
@@ -140,23 +155,20 @@ public abstract class Exchange {
     /** Accounts for the request head. {@code contentLength} is -1 if the client did not declare it. */
     void open(long contentLength) {
         addBufferedBytes(OVERHEAD_BYTES + getRequestBytes());
-        if (contentLength > ApiLimits.MAX_BODY_BYTES) {
-            rejectOversizedBody();
+        checkBodyLength(contentLength);
+        if (accept != null && accept.length() > ApiLimits.MAX_ACCEPT_BYTES) {
+            reject(Response.createProblem(431, "the Accept header exceeds " + ApiLimits.MAX_ACCEPT_BYTES + " bytes"));
         }
     }
 
     /** Copies {@code data}, or discards it if the request was rejected. */
     void appendBody(ByteBuf data) {
         int newLength = bodyLength + data.readableBytes();
-        if (rejection != null || closed) {
-            return;
-        }
-        if (newLength > ApiLimits.MAX_BODY_BYTES) {
-            rejectOversizedBody();
+        if (rejection != null || closed || !checkBodyLength(newLength)) {
             return;
         }
         if (newLength > body.length) {
-            resizeBody(Math.clamp(2L * body.length, newLength, ApiLimits.MAX_BODY_BYTES));
+            resizeBody(Math.clamp(2L * body.length, newLength, maxBodyBytes));
         }
         data.getBytes(data.readerIndex(), body, bodyLength, data.readableBytes());
         bodyLength = newLength;
@@ -248,8 +260,16 @@ public abstract class Exchange {
         return !closed;
     }
 
-    private void rejectOversizedBody() {
-        reject(Response.createProblem(413, "the request body exceeds " + ApiLimits.MAX_BODY_BYTES + " bytes"));
+    /** Rejects the request and returns false if {@code length} exceeds the limit for its route and caller. */
+    private boolean checkBodyLength(long length) {
+        if (length > maxBodyBytes) {
+            maxBodyBytes = Math.max(
+                    maxBodyBytes, connection.getConnectionSet().getHandler().getMaxBodyBytes(this));
+        }
+        if (length > maxBodyBytes) {
+            reject(Response.createProblem(413, "the request body exceeds " + maxBodyBytes + " bytes"));
+        }
+        return length <= maxBodyBytes;
     }
 
     private void resizeBody(int capacity) {

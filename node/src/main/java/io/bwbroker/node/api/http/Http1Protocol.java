@@ -177,6 +177,7 @@ final class Http1Protocol implements Connection.Protocol {
                     request.method().name(),
                     request.uri(),
                     request.headers().get(HttpHeaderNames.AUTHORIZATION),
+                    request.headers().get(HttpHeaderNames.ACCEPT),
                     request.headers().contains(FORWARDED_HEADER));
             version = request.protocolVersion();
             keepAlive = HttpUtil.isKeepAlive(request);

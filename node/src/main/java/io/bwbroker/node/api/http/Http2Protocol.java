@@ -132,6 +132,7 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
                     Objects.toString(headers.method(), ""),
                     Objects.toString(headers.path(), ""),
                     headers.get(HttpHeaderNames.AUTHORIZATION),
+                    headers.get(HttpHeaderNames.ACCEPT),
                     headers.contains(FORWARDED_HEADER));
             this.streamId = streamId;
         }

@@ -8,4 +8,9 @@ import java.util.function.BooleanSupplier;
 public interface ChunkSource {
     /** Writes until {@code isChunkFull} or the end of the response, and returns whether a further call is needed. */
     boolean writeChunk(JsonGenerator json, BooleanSupplier isChunkFull) throws IOException;
+
+    /** Is called once, before the first chunk, with the request's {@code Accept} header or the empty string. */
+    default CharSequence selectContentType(String accept, CharSequence defaultType) {
+        return defaultType;
+    }
 }

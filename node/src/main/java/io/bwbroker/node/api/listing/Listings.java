@@ -1,6 +1,8 @@
 package io.bwbroker.node.api.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.bwbroker.core.ledger.History;
 import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.ApiLimits;
@@ -9,9 +11,11 @@ import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.node.api.http.Response;
 import io.bwbroker.node.api.json.Json;
 import io.bwbroker.node.storage.StoreSnapshot;
+import io.bwbroker.proto.Credential;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,7 +34,7 @@ public final class Listings {
 
     private final ApiContext context;
     private final ApiLimits limits;
-    private int openCount;
+    private final Multiset<String> callers = HashMultiset.create();
 
     public Listings(ApiContext context, ApiLimits limits) {
         this.context = context;
@@ -56,11 +60,20 @@ public final class Listings {
         }
     }
 
+    /** A customer's tokens count as one caller, and each operator token as its own. */
+    private static String getCaller(Call call) {
+        Credential credential = call.getCredential();
+        return credential.getCustomer().isEmpty() ? "operator/" + credential.getId() : credential.getCustomer();
+    }
+
+    /** A caller may hold as many slots as remain free, and always one, so no set of callers blocks another caller. */
     private boolean admitListing(Call call) {
-        if (openCount < limits.maxListingCount()) {
+        int openCount = callers.count(getCaller(call));
+        int freeCount = 2 * limits.maxListingCount() - callers.size();
+        if (openCount < Math.max(1, freeCount)) {
             return true;
         }
-        call.respond(Response.createProblem(429, "the node is already sending " + openCount + " listings"));
+        call.respond(Response.createProblem(429, "the caller already has " + openCount + " unfinished listings"));
         return false;
     }
 
@@ -78,13 +91,13 @@ public final class Listings {
         Listing(Call call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
             this.call = call;
             this.exchange = call.getExchange();
-            this.contentType = contentType;
+            this.contentType = source.selectContentType(Objects.toString(exchange.getAccept(), ""), contentType);
             this.source = source;
             this.snapshot = snapshot;
         }
 
         void start() {
-            openCount++;
+            callers.add(getCaller(call));
             requestChunk();
             exchange.setCloseListener(this::close);
         }
@@ -139,7 +152,7 @@ public final class Listings {
         private void close() {
             encoding.whenCompleteAsync(
                     (_, _) -> {
-                        openCount--;
+                        callers.remove(getCaller(call));
                         if (snapshot != null) {
                             snapshot.close();
                         }

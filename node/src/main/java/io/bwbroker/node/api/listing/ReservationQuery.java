@@ -18,7 +18,6 @@ public record ReservationQuery(
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1_000;
 
-    /** A misspelt filter would silently widen the result, so unknown parameters are rejected. */
     public static ReservationQuery parse(Query query) {
         query.rejectUnknownParameters(
                 List.of("after", "limit", "outcome", "state", "source", "destination", "from", "to"));

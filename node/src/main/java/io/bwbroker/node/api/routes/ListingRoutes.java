@@ -18,6 +18,7 @@ import io.bwbroker.node.api.listing.LineSource;
 import io.bwbroker.node.api.listing.Listings;
 import io.bwbroker.node.api.listing.RowCursor;
 import io.bwbroker.node.backup.BackupWriter;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.LedgerEntry;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** The operator calls that return newline-delimited JSON. */
@@ -46,42 +48,89 @@ public final class ListingRoutes {
     }
 
     public void addTo(RouteTable routes) {
-        addRoute(routes, "links", call -> listView(call, DomainView::listLinks, RecordDocuments::writeLinkLoad));
-        addRoute(routes, "holds", call -> listView(call, DomainView::listHolds, RecordDocuments::writeHold));
         addRoute(
                 routes,
-                "allocations",
-                call -> listHistory(call, RowCursor::ofAllocations, RecordDocuments::writeAllocation));
+                "links",
+                call -> listView(call, DomainView::listLinks, RecordDocuments::writeLinkLoad),
+                "limit");
+        addRoute(routes, "holds", this::listHolds, "link", "limit");
+        addRoute(routes, "allocations", this::listAllocations, "link", "limit");
         addRoute(
                 routes,
                 "decisions",
-                call -> listSequence(call, History::scanDecisions, Decision::getSeq, RecordDocuments::writeDecision));
+                call -> listSequence(call, History::scanDecisions, Decision::getSeq, RecordDocuments::writeDecision),
+                "after",
+                "limit");
         addRoute(
                 routes,
                 "charges",
-                call -> listSequence(call, History::scanCharges, LedgerEntry::getSeq, RecordDocuments::writeCharge));
+                call -> listSequence(call, History::scanCharges, LedgerEntry::getSeq, RecordDocuments::writeCharge),
+                "after",
+                "limit");
         addRoute(
                 routes,
                 "credits",
-                call -> listSequence(call, History::scanCredits, LedgerEntry::getSeq, RecordDocuments::writeCredit));
+                call -> listSequence(call, History::scanCredits, LedgerEntry::getSeq, RecordDocuments::writeCredit),
+                "after",
+                "limit");
         addRoute(
                 routes,
                 "changes",
                 call -> listSequence(
-                        call, History::scanConfigChanges, ConfigChangeEntry::getSeq, ConfigDocuments::writeChange));
+                        call, History::scanConfigChanges, ConfigChangeEntry::getSeq, ConfigDocuments::writeChange),
+                "after",
+                "limit");
         addRoute(
                 routes,
                 "maintenance",
                 call -> listView(
-                        call, view -> view.getConfig().getMaintenanceWindowsList(), ConfigDocuments::writeWindow));
-        addRoute(routes, "tokens", this::listTokens);
-        addRoute(routes, "links/{id}/calendar", this::listCalendar);
-        addRoute(routes, "neighbours", this::listNeighbours);
+                        call, view -> view.getConfig().getMaintenanceWindowsList(), ConfigDocuments::writeWindow),
+                "limit");
+        addRoute(routes, "tokens", this::listTokens, "limit");
+        addRoute(routes, "links/{id}/calendar", this::listCalendar, "from", "to", "steps");
+        addRoute(routes, "neighbours", this::listNeighbours, "limit");
         addRoute(routes, "backup", this::streamBackup);
     }
 
-    private static void addRoute(RouteTable routes, String name, Consumer<Call> handler) {
-        routes.add(new Route("GET", "/v1/domain/" + name, OPERATOR, handler));
+    private static void addRoute(RouteTable routes, String name, Consumer<Call> handler, String... queryParameters) {
+        routes.add(new Route("GET", "/v1/domain/" + name, OPERATOR, handler).withQueryParameters(queryParameters));
+    }
+
+    private void listHolds(Call call) {
+        long limit = parseLimit(call);
+        runWithLinkFilter(
+                call,
+                filter -> call.read(
+                        DomainView::listHolds,
+                        holds -> listings.streamSource(
+                                call,
+                                Listings.NDJSON,
+                                new LineSource<>(
+                                        RowCursor.ofList(holds),
+                                        hold -> filter.test(hold.allocation()),
+                                        RecordDocuments::writeHold,
+                                        limit))));
+    }
+
+    private void listAllocations(Call call) {
+        runWithLinkFilter(
+                call, filter -> listHistory(call, RowCursor::ofAllocations, filter, RecordDocuments::writeAllocation));
+    }
+
+    /** A link that the domain does not own is an error, since an empty listing would report it as unused. */
+    private static void runWithLinkFilter(Call call, Consumer<Predicate<Allocation>> listing) {
+        String linkId = call.parseQuery().getString("link");
+        if (linkId.isEmpty()) {
+            listing.accept(_ -> true);
+            return;
+        }
+        call.read(DomainView::getConfig, config -> {
+            if (config.getCapacitiesList().stream()
+                    .noneMatch(link -> link.getId().equals(linkId))) {
+                throw new InvalidInputException("link", "this domain owns no link " + linkId);
+            }
+            listing.accept(allocation -> allocation.getLinksList().contains(linkId));
+        });
     }
 
     private void listCalendar(Call call) {
@@ -142,19 +191,23 @@ public final class ListingRoutes {
     private <T> void listSequence(
             Call call, RowCursor.SeqScan<T> scan, ToLongFunction<T> getSeq, FieldWriter<T> writer) {
         long afterSeq = call.parseQuery().getInteger("after", Long.MIN_VALUE, Long.MAX_VALUE, 0);
-        listHistory(call, (history, _) -> RowCursor.ofSequence(history, scan, getSeq, afterSeq), writer);
+        listHistory(call, (history, _) -> RowCursor.ofSequence(history, scan, getSeq, afterSeq), _ -> true, writer);
     }
 
     /** {@code createCursor} receives the domain's time in seconds. */
     private <T> void listHistory(
-            Call call, BiFunction<History, Long, RowCursor<T>> createCursor, FieldWriter<T> writer) {
+            Call call,
+            BiFunction<History, Long, RowCursor<T>> createCursor,
+            Predicate<T> filter,
+            FieldWriter<T> writer) {
         long limit = parseLimit(call);
         call.<Long>callBrokerInline(
                 callback -> context.broker().read(DomainView::getTimeMs, callback),
                 nowMs -> listings.streamSnapshot(
                         call,
                         Listings.NDJSON,
-                        history -> new LineSource<>(createCursor.apply(history, nowMs / 1_000), writer, limit)));
+                        history ->
+                                new LineSource<>(createCursor.apply(history, nowMs / 1_000), filter, writer, limit)));
     }
 
     private static long parseLimit(Call call) {

@@ -5,19 +5,24 @@ import static io.bwbroker.node.api.Route.Access.OPERATOR;
 import static io.bwbroker.node.api.Route.Access.PUBLIC;
 
 import com.google.common.io.Resources;
+import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.Call;
 import io.bwbroker.node.api.Route;
 import io.bwbroker.node.api.RouteTable;
 import io.bwbroker.node.api.http.Response;
 import io.bwbroker.node.api.json.ConfigDocuments;
+import io.bwbroker.node.api.json.Field;
+import io.bwbroker.node.api.json.JsonBody;
 import io.bwbroker.node.api.metrics.ApiCounters;
 import io.bwbroker.node.api.metrics.Scrape;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.replication.Replica;
 import io.bwbroker.proto.Directory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** The calls that describe the node, its API and the federation, and the transfer of leadership. */
 public final class NodeRoutes {
     private record EncodedDirectory(Directory directory, CompletableFuture<Response> response) {}
+
+    private static final Field<String> TARGET = Field.ofString("target");
 
     private final ApiContext context;
     private final ApiCounters counters;
@@ -83,13 +90,30 @@ public final class NodeRoutes {
     }
 
     private void transferLeadership(Call call) {
-        if (context.config().members().size() == 1) {
-            call.respond(Response.createProblem(409, "the domain has no other node"));
-            return;
+        String target = call.getBody().length == 0
+                ? ""
+                : JsonBody.parse(call.getBody(), TARGET).getOrDefault(TARGET, "");
+        List<String> nodeIds =
+                context.config().members().stream().map(Member::id).toList();
+        int targetIndex = nodeIds.indexOf(target);
+        Replica replica = context.replica();
+        if (targetIndex < 0 && !target.isEmpty()) {
+            throw new InvalidInputException("target", "must be one of " + String.join(", ", nodeIds));
         }
-        call.respond(describeStatus(202));
-        // The response is flushed first: a follower abandons its forwarded calls when the leader changes.
-        context.eventLoop().execute(context.replica()::transferLeadership);
+        if (nodeIds.size() == 1) {
+            call.respond(Response.createProblem(409, "the domain has no other node"));
+        } else if (targetIndex >= 0 && !replica.canLead(targetIndex)) {
+            call.respond(
+                    Response.createProblem(409, "target", "node " + target + " is not connected or is recovering"));
+        } else {
+            call.respond(describeStatus(202));
+            // The response is flushed first: a follower abandons its forwarded calls when the leader changes.
+            context.eventLoop()
+                    .execute(
+                            targetIndex < 0
+                                    ? replica::transferLeadership
+                                    : () -> replica.transferLeadership(targetIndex));
+        }
     }
 
     private Response describeStatus(int httpStatus) {

@@ -41,7 +41,8 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
         routes.add(new Route("POST", "/v1/quotes", CUSTOMER, this::createQuote));
-        routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations));
+        routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
+                .withQueryParameters("after", "limit", "outcome", "state", "source", "destination", "from", "to"));
     }
 
     private void putReservation(Call call) {
