@@ -21,7 +21,6 @@ import io.bwbroker.node.api.listing.RowCursor;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.reconcile.Proposal;
 import io.bwbroker.proto.reconcile.SignedStatement;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,7 +60,7 @@ public final class ReconciliationRoutes {
     public void addTo(RouteTable routes) {
         context.neighbours().setRequestHandler(reconciler);
         routes.add(new Route("POST", PATH, OPERATOR, this::reconcile));
-        routes.add(new Route("GET", PATH, OPERATOR, this::listStatements));
+        routes.add(new Route("GET", PATH, OPERATOR, this::listStatements).withQueryParameters("neighbour", "limit"));
     }
 
     private void reconcile(Call call) {
@@ -112,7 +111,6 @@ public final class ReconciliationRoutes {
 
     private void listStatements(Call call) {
         Query query = call.parseQuery();
-        query.rejectUnknownParameters(List.of("neighbour", "limit"));
         String neighbourId = query.getString("neighbour");
         if (!neighbourId.isEmpty()) {
             Identifiers.checkName("neighbour", neighbourId);
