@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.cli.console.ReservationIndex.Page;
 import io.bwbroker.cli.console.ReservationIndex.Summary;
 import io.bwbroker.client.Hop;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import java.time.Instant;
 import java.util.List;
@@ -49,26 +50,21 @@ class ReservationIndexTest {
 
     private static Reservation createReservation(int number, String state) {
         Instant time = Instant.ofEpochSecond(number);
-        return new Reservation(
-                "d1/c/r" + number,
-                "r" + number,
-                Reservation.Outcome.CONFIRMED,
-                state,
-                "stadium-" + number % 10,
-                "studio",
-                6000,
-                time,
-                time,
-                List.of("l1"),
-                List.of(new Hop("transit", "admit", 1L)),
-                1L,
-                null,
-                null,
-                null,
-                List.of(),
-                time,
-                null,
-                null,
-                null);
+        return Json.MAPPER.convertValue(
+                Map.ofEntries(
+                        Map.entry("reservation_id", "d1/c/r" + number),
+                        Map.entry("request_id", "r" + number),
+                        Map.entry("outcome", "confirmed"),
+                        Map.entry("state", state),
+                        Map.entry("source", "stadium-" + number % 10),
+                        Map.entry("destination", "studio"),
+                        Map.entry("mbps", 6000),
+                        Map.entry("start", time),
+                        Map.entry("end", time),
+                        Map.entry("created_at", time),
+                        Map.entry("path", List.of("l1")),
+                        Map.entry("hops", List.of(new Hop("transit", "admit", 1L))),
+                        Map.entry("total_micros", 1L)),
+                Reservation.class);
     }
 }
