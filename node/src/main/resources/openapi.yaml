@@ -708,6 +708,14 @@ components:
         released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
         extends: {type: string}
         diverse_from: {type: string}
+        extensions:
+          type: array
+          items: {type: string}
+          description: "The request IDs of the booked extensions, in order. Absent if there is none."
+        backups:
+          type: array
+          items: {type: string}
+          description: "The request IDs of the booked reservations that are diverse from this one. Absent if there is none."
         created_at: {$ref: "#/components/schemas/Time", description: "When the origin first received the request."}
     Quote:
       type: object

@@ -7,6 +7,7 @@ import io.bwbroker.core.origin.Calls;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
@@ -94,13 +95,16 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onLeadershipGained(int term) {
+        LeaderLog log = new LeaderLog(state, store);
+        Scheduler scheduler = new Scheduler(environment::getMonotonicMs);
         LeaderContext context = new LeaderContext(
                 domainId,
                 term,
                 state,
-                new LeaderLog(state, store),
+                log,
                 store,
-                new Scheduler(environment::getMonotonicMs),
+                scheduler,
+                new ClockGuard(state, log, scheduler, environment, options),
                 environment,
                 options);
         if (!state.isBootstrapped()) {
@@ -121,7 +125,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 coordinator,
                 new CustomerHandler(context, coordinator),
                 new OperatorHandler(context));
-        runAsLeader(leader -> leader.operators.scheduleHorizonUpdate());
+        runAsLeader(leader -> leader.context.clockGuard().start());
     }
 
     @Override

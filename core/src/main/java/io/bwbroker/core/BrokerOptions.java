@@ -1,5 +1,6 @@
 package io.bwbroker.core;
 
+import com.google.common.primitives.Ints;
 import java.util.Properties;
 
 /**
@@ -8,9 +9,20 @@ import java.util.Properties;
  * @param earlyCrankback whether a refusing domain sends {@code BLOCKED} before its refusal is committed, which saves a
  *     replication round for each route that is refused
  * @param shedThreshold the number of undecided requests above which an origin sheds new ones, once the oldest is slow
+ * @param maxLiveReservations the number of holds and allocations in the calendars above which the domain refuses
+ * @param horizonIntervalMs the interval at which the leader logs the verified time and prunes the calendars
  */
-public record BrokerOptions(ContentionPolicy contentionPolicy, boolean earlyCrankback, int shedThreshold) {
-    public static final BrokerOptions DEFAULT = new BrokerOptions(ContentionPolicy.PRIORITY, true, 512);
+public record BrokerOptions(
+        ContentionPolicy contentionPolicy,
+        boolean earlyCrankback,
+        int shedThreshold,
+        int maxLiveReservations,
+        long horizonIntervalMs) {
+    public static final BrokerOptions DEFAULT =
+            new BrokerOptions(ContentionPolicy.PRIORITY, true, 512, 1_000_000, 60_000);
+
+    /** Twice what one reservation at distinct times takes, so that the calendars leave half of the heap free. */
+    private static final int HEAP_BYTES_PER_RESERVATION = 880;
 
     /** What a domain does with a HOLD when only other holds are in its way. See journal/contention.md. */
     public enum ContentionPolicy {
@@ -24,15 +36,22 @@ public record BrokerOptions(ContentionPolicy contentionPolicy, boolean earlyCran
         PRIORITY
     }
 
-    public static BrokerOptions fromProperties(Properties properties) {
+    public static BrokerOptions fromProperties(Properties properties, long maxHeapBytes) {
         NodeSettings settings = new NodeSettings(properties);
         return new BrokerOptions(
                 settings.readEnum("contentionPolicy", DEFAULT.contentionPolicy),
                 settings.readBoolean("earlyCrankback", DEFAULT.earlyCrankback),
-                settings.readInteger("shedThreshold", DEFAULT.shedThreshold));
+                settings.readInteger("shedThreshold", DEFAULT.shedThreshold),
+                settings.readInteger(
+                        "maxLiveReservations", Ints.saturatedCast(maxHeapBytes / HEAP_BYTES_PER_RESERVATION)),
+                settings.readLong("horizonIntervalMs", DEFAULT.horizonIntervalMs));
     }
 
     public BrokerOptions withContentionPolicy(ContentionPolicy policy) {
-        return new BrokerOptions(policy, earlyCrankback, shedThreshold);
+        return new BrokerOptions(policy, earlyCrankback, shedThreshold, maxLiveReservations, horizonIntervalMs);
+    }
+
+    public BrokerOptions withMaxLiveReservations(int count) {
+        return new BrokerOptions(contentionPolicy, earlyCrankback, shedThreshold, count, horizonIntervalMs);
     }
 }

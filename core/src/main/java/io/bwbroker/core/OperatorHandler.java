@@ -11,12 +11,11 @@ import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
+import java.time.Instant;
 import java.util.Locale;
 
-/** Appends what is not signalling: changes of configuration, documents and the pruning horizon. */
+/** Appends what is not signalling: changes of configuration and documents. */
 record OperatorHandler(LeaderContext context) {
-    private static final long HORIZON_LAG_S = 86_400;
-    private static final long HORIZON_INTERVAL_MS = 600_000;
 
     void changeConfig(String actor, ConfigChange change, Call<DomainConfig> call) {
         DomainConfig changed =
@@ -54,20 +53,8 @@ record OperatorHandler(LeaderContext context) {
                 .afterCommit(() -> call.succeed(true));
     }
 
-    /** The horizon trails a majority of the clocks by a day, so one wrong clock drops no live reservation. */
-    void scheduleHorizonUpdate() {
-        context.scheduler().schedule(HORIZON_INTERVAL_MS, () -> {
-            long horizonS = context.environment().getMajorityTimeMs().orElse(0) / 1000 - HORIZON_LAG_S;
-            if (horizonS > context.state().getHorizonS()) {
-                context.log().append(LogRecord.newBuilder().setHorizonS(horizonS));
-            }
-            scheduleHorizonUpdate();
-        });
-    }
-
     private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {
-        // Only a majority of the clocks may declare load to be past: this node's own clock may be ahead.
-        long fromS = Math.max(startS, context.environment().getMajorityTimeMs().orElse(0) / 1000);
+        long fromS = Math.max(startS, context.clockGuard().getPastEndS());
         long peakMbps = fromS < endS
                 ? context.state().getLinks().getCalendar(linkId).getTotal().getPeak(fromS, endS)
                 : 0;
@@ -75,7 +62,8 @@ record OperatorHandler(LeaderContext context) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
                     "capacity_mbps",
-                    capacityMbps + " is below the " + peakMbps + " Mbps that are committed or held on " + linkId);
+                    capacityMbps + " is below the " + peakMbps + " Mbps that are committed or held on " + linkId
+                            + " after " + Instant.ofEpochSecond(fromS));
         }
     }
 }

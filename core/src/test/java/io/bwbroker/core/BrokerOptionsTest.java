@@ -14,14 +14,17 @@ class BrokerOptionsTest {
 
     @Test
     void propertiesOverrideTheDefaults() {
-        assertThat(BrokerOptions.fromProperties(properties)).isEqualTo(BrokerOptions.DEFAULT);
+        assertThat(BrokerOptions.fromProperties(properties, 880_000_000)).isEqualTo(BrokerOptions.DEFAULT);
 
         properties.setProperty("bwbroker.contentionPolicy", "backoff");
         properties.setProperty("bwbroker.earlyCrankback", "false");
         properties.setProperty("bwbroker.shedThreshold", "7");
 
-        assertThat(BrokerOptions.fromProperties(properties))
-                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7));
+        properties.setProperty("bwbroker.maxLiveReservations", "8");
+        properties.setProperty("bwbroker.horizonIntervalMs", "9");
+
+        assertThat(BrokerOptions.fromProperties(properties, 1))
+                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7, 8, 9));
     }
 
     @ParameterizedTest
@@ -29,7 +32,7 @@ class BrokerOptionsTest {
     void invalidValueNamesItsKey(String key) {
         properties.setProperty(key, "yes");
 
-        assertThatThrownBy(() -> BrokerOptions.fromProperties(properties))
+        assertThatThrownBy(() -> BrokerOptions.fromProperties(properties, 1))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageStartingWith(key + "=yes is not ");
     }

@@ -81,7 +81,7 @@ final class Node {
                 this::readBootstrapConfig,
                 storage.store(),
                 environment,
-                BrokerOptions.fromProperties(properties));
+                BrokerOptions.fromProperties(properties, Runtime.getRuntime().maxMemory()));
         replica = new RaftReplica(
                 new ReplicaEnvironment(
                         config.members().size(),

@@ -62,7 +62,8 @@ public final class AdmissionControl {
                 .setReservationId(local.getReservationId())
                 .setMbps(attempt.getMbps())
                 .setStartS(attempt.getStartS())
-                .setEndS(attempt.getEndS());
+                .setEndS(attempt.getEndS())
+                .setUpstreamDomain(local.getUpstreamDomain());
         Refusal.Builder refusal = collectOwnLinks(local, allocation);
         if (refusal == null) {
             refusal = checkPolicy(local, horizonS);
@@ -209,7 +210,7 @@ public final class AdmissionControl {
                 .toList();
     }
 
-    private static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String objection) {
+    public static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String objection) {
         return local.createRefusal(Refusal.Reason.POLICY, "the rule " + rule + " " + objection)
                 .setRule(rule);
     }

@@ -59,6 +59,16 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index) {
         return isLast() ? "" : attempt.getDomains(index + 1);
     }
 
+    /** Returns who pays this domain: the upstream domain, or the customer at the origin. */
+    public String getPayer() {
+        return isOrigin() ? attempt.getCustomer() : getUpstreamDomain();
+    }
+
+    /** Returns whether {@code key} holds nothing but the known fields of the attempt, each once. */
+    public boolean isCanonical() {
+        return attempt.getUnknownFields().isEmpty() && attempt.getSerializedSize() == key.size();
+    }
+
     public String getReservationId() {
         return Identifiers.createReservationId(attempt.getDomains(0), attempt.getCustomer(), attempt.getRequestId());
     }

@@ -68,6 +68,13 @@ public final class Calendar {
         }
     }
 
+    /** Removes all load, and the horizon. */
+    public void clear() {
+        root = null;
+        horizonS = Long.MIN_VALUE;
+        loadAtHorizon = 0;
+    }
+
     private void addChange(long timeS, long change) {
         if (timeS <= horizonS) {
             loadAtHorizon += change;

@@ -7,8 +7,12 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Segment;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Derives charges and credits from offers. Every domain on a path computes the same figures from the same offers. */
 public final class Billing {
@@ -48,18 +52,44 @@ public final class Billing {
                 .build();
     }
 
+    /** Returns when each domain has released, from this one on. {@code segment} has its release time set. */
+    public static List<Long> listReleaseTimesS(Segment segment) {
+        List<Long> timesS = new ArrayList<>(List.of(segment.getReleasedAtS()));
+        timesS.addAll(
+                segment.getDownstreamReleasedAtSCount() > 0
+                        ? segment.getDownstreamReleasedAtSList()
+                        : Collections.nCopies(segment.getDownstreamOffersCount(), segment.getReleasedAtS()));
+        return timesS;
+    }
+
+    /** Returns each domain's refund, in the order of {@link #listReleaseTimesS}. */
+    public static long[] computeRefundsMicros(Segment segment) {
+        Hold hold = segment.getHold();
+        List<Long> timesS = listReleaseTimesS(segment);
+        return IntStream.range(0, timesS.size())
+                .mapToLong(index -> computeRefundMicros(
+                        index == 0 ? hold.getOffer() : segment.getDownstreamOffers(index - 1),
+                        hold.getAllocation(),
+                        timesS.get(index)))
+                .toArray();
+    }
+
     /** {@code segment} has its release time set. */
     public static LedgerEntry createCredit(long seq, Segment segment, long timeMs) {
-        Hold hold = segment.getHold();
-        long downstreamMicros = 0;
-        for (Offer offer : segment.getDownstreamOffersList()) {
-            downstreamMicros += computeRefundMicros(offer, hold.getAllocation(), segment.getReleasedAtS());
+        long[] refundsMicros = computeRefundsMicros(segment);
+        LedgerEntry.Builder credit = createEntry(seq, segment.getHold(), timeMs)
+                .setAmountMicros(refundsMicros[0])
+                .setDownstreamMicros(Arrays.stream(refundsMicros).skip(1).sum())
+                .setBillingTimeS(segment.getReleasedAtS());
+        if (segment.getDownstreamReleasedAtSCount() > 0) {
+            credit.setDownstreamBillingTimeS(segment.getDownstreamReleasedAtS(0));
         }
-        return createEntry(seq, hold, timeMs)
-                .setAmountMicros(computeRefundMicros(hold.getOffer(), hold.getAllocation(), segment.getReleasedAtS()))
-                .setDownstreamMicros(downstreamMicros)
-                .setBillingTimeS(segment.getReleasedAtS())
-                .build();
+        return credit.build();
+    }
+
+    /** Returns the billing time that the downstream neighbour has given to its side of {@code entry}. */
+    public static long getDownstreamBillingTimeS(LedgerEntry entry) {
+        return entry.hasDownstreamBillingTimeS() ? entry.getDownstreamBillingTimeS() : entry.getBillingTimeS();
     }
 
     private static LedgerEntry.Builder createEntry(long seq, Hold hold, long timeMs) {

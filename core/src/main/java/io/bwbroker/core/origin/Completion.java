@@ -3,10 +3,13 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.Objects;
 
 /** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
 final class Completion extends Operation {
@@ -49,7 +52,9 @@ final class Completion extends Operation {
         if (reservation.getPhase() == Reservation.Phase.COMMITTING) {
             coordinator.getParticipant().resendCommit(local);
         } else {
-            coordinator.getParticipant().release(local, reservation);
+            coordinator
+                    .getParticipant()
+                    .release(local, coordinator.getRelations().createRecord(reservation));
         }
     }
 
@@ -61,10 +66,10 @@ final class Completion extends Operation {
         }
         coordinator.unregisterAttempt(local);
         coordinator.removeOperation(this);
-        PendingEntry entry =
-                coordinator.getContext().log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
+        LeaderContext context = coordinator.getContext();
         if (committing) {
-            BrokerEnvironment environment = coordinator.getContext().environment();
+            context.log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
+            BrokerEnvironment environment = context.environment();
             if (environment.isDebugLogEnabled()) {
                 environment.logEvent(
                         "confirmed",
@@ -76,9 +81,25 @@ final class Completion extends Operation {
                     .setPhase(Reservation.Phase.CONFIRMED)
                     .build());
         } else {
-            entry.afterCommit(() -> notifyListeners(
-                    reservation.toBuilder().setPhase(Reservation.Phase.RELEASED).build()));
+            Reservation released = addCredits(
+                            Objects.requireNonNull(context.state().findOpenReservation(reservationKey)),
+                            Objects.requireNonNull(context.log().findSegment(local.key())))
+                    .setPhase(Reservation.Phase.RELEASED)
+                    .build();
+            context.log()
+                    .append(LogRecord.newBuilder().setReservation(released))
+                    .afterCommit(() -> notifyListeners(released));
         }
+    }
+
+    /** Sets each hop's credit from the release times in the origin's {@code segment}. */
+    static Reservation.Builder addCredits(Reservation reservation, Segment segment) {
+        Reservation.Builder credited = reservation.toBuilder();
+        long[] refundsMicros = Billing.computeRefundsMicros(segment);
+        for (int i = 0; i < refundsMicros.length; i++) {
+            credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);
+        }
+        return credited;
     }
 
     @Override

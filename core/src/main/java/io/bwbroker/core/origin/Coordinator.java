@@ -7,6 +7,7 @@ import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.routing.Route;
 import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.RecentLatency;
@@ -32,6 +33,7 @@ public final class Coordinator implements OriginListener {
 
     private final LeaderContext context;
     private final Participant participant;
+    private final Relations relations;
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<ByteString, Operation> operationsByReservation = new LinkedHashMap<>();
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
@@ -48,6 +50,8 @@ public final class Coordinator implements OriginListener {
         this.shedder = new LoadShedder(context.options().shedThreshold(), holdLatency);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
         this.participant = new Participant(context, this);
+        this.relations = new Relations(context);
+        context.scheduler().enqueue(new RelationMigration(context)::start);
         context.scheduler().enqueue(this::resumeOpenReservations);
     }
 
@@ -83,6 +87,10 @@ public final class Coordinator implements OriginListener {
                 .orElse(null);
     }
 
+    Relations getRelations() {
+        return relations;
+    }
+
     LoadShedder getShedder() {
         return shedder;
     }
@@ -107,7 +115,7 @@ public final class Coordinator implements OriginListener {
         Completion completion = new Completion(this, setup.reservationKey, committing, local, false);
         setup.moveListenersTo(completion);
         addOperation(completion);
-        participant.decide(local, offers, committing);
+        participant.decide(local, offers, relations.createRecord(committing));
     }
 
     /** {@code reservation} is {@code COMMITTING} or {@code RELEASING}. */
@@ -144,7 +152,16 @@ public final class Coordinator implements OriginListener {
             }
             return;
         }
-        Setup setup = new Setup(this, key, reservation, search);
+        // The other domains compare the arrival time with their clocks, and a recovery has no deadline.
+        long timeMs = context.getTimeMs();
+        boolean recent = Math.abs(timeMs - reservation.getArrivalMs()) <= ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
+        Reservation restarted = recent
+                ? reservation
+                : reservation.toBuilder().setArrivalMs(timeMs).build();
+        if (!recent) {
+            context.log().append(LogRecord.newBuilder().setReservation(restarted));
+        }
+        Setup setup = new Setup(this, key, restarted, search);
         if (predecessor != null) {
             predecessor.moveListenersTo(setup);
         }

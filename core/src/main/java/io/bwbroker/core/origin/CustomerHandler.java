@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.Reply;
 import io.bwbroker.core.config.Identifiers;
-import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
@@ -45,7 +43,8 @@ public final class CustomerHandler {
                     Reservation existing = context.log().findReservation(key);
                     if (existing == null) {
                         startSetup(key, resolver.resolve(customer, requestId, normalized), call);
-                    } else if (existing.getRequest().equals(normalized)) {
+                    } else if (RequestResolver.removeEmptyPaths(existing.getRequest())
+                            .equals(normalized)) {
                         awaitOutcome(key, call);
                     } else {
                         throw new InvalidInputException(
@@ -106,6 +105,20 @@ public final class CustomerHandler {
     }
 
     private void startSetup(ByteString key, Reservation reservation, Call<Reservation> call) {
+        ByteString predecessorKey = reservation.getRequest().hasExtendedRequestId()
+                ? coordinator.getRelations().findUndecidedExtension(reservation)
+                : null;
+        if (predecessorKey != null) {
+            Objects.requireNonNull(coordinator.findOperation(predecessorKey))
+                    .addListener(
+                            call,
+                            _ -> call.runHandler(() -> reserve(
+                                    reservation.getCustomer(),
+                                    reservation.getRequestId(),
+                                    reservation.getRequest(),
+                                    call)));
+            return;
+        }
         Setup setup = new Setup(coordinator, key, reservation, resolver.createRouteSearch(reservation));
         if (!shedIfOverloaded(call)) {
             context.log().append(LogRecord.newBuilder().setReservation(reservation));
@@ -149,17 +162,11 @@ public final class CustomerHandler {
         if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
             Segment segment = Objects.requireNonNull(context.log().findSegment(reservation.getAttempt()));
             long releasedAtS = context.getTimeMs() / 1000;
-            Reservation.Builder releasing = reservation.toBuilder()
+            Reservation.Builder releasing = Completion.addCredits(
+                            reservation,
+                            segment.toBuilder().setReleasedAtS(releasedAtS).build())
                     .setPhase(Reservation.Phase.RELEASING)
                     .setReleasedAtS(releasedAtS);
-            for (int i = 0; i < reservation.getHopsCount(); i++) {
-                Offer offer = i == 0 ? segment.getHold().getOffer() : segment.getDownstreamOffers(i - 1);
-                releasing.setHops(
-                        i,
-                        reservation.getHops(i).toBuilder()
-                                .setCreditMicros(Billing.computeRefundMicros(
-                                        offer, segment.getHold().getAllocation(), releasedAtS)));
-            }
             coordinator.startCompletion(key, releasing.build(), false);
         }
         awaitRelease(key, call);

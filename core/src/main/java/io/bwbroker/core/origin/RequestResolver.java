@@ -24,7 +24,8 @@ record RequestResolver(LeaderContext context) {
     private static final int MAX_YEARS_AHEAD = 2;
 
     /** Checks what depends on neither time nor state, and returns the form in which retries are compared. */
-    static ReservationRequest normalize(ReservationRequest request) {
+    static ReservationRequest normalize(ReservationRequest received) {
+        ReservationRequest request = removeEmptyPaths(received);
         if (request.hasExtendedRequestId()) {
             checkExtension(request);
         } else {
@@ -53,6 +54,16 @@ record RequestResolver(LeaderContext context) {
         return request;
     }
 
+    /** Generated clients send an empty list for a list that was not set. */
+    static ReservationRequest removeEmptyPaths(ReservationRequest request) {
+        if (request.hasPath() && request.getPath().getLinksCount() == 0) {
+            return removeEmptyPaths(request.toBuilder().clearPath().build());
+        }
+        return request.hasDiverseFromPath() && request.getDiverseFromPath().getLinksCount() == 0
+                ? request.toBuilder().clearDiverseFromPath().build()
+                : request;
+    }
+
     /** Returns the ID of the reservation that {@code request} refers to, or null. */
     static @Nullable String findReferencedId(ReservationRequest request) {
         if (request.hasExtendedRequestId()) {
@@ -74,11 +85,21 @@ record RequestResolver(LeaderContext context) {
             if (base.getPhase() != Reservation.Phase.CONFIRMED) {
                 throw new InvalidInputException("extends", "the reservation " + base.getRequestId() + " was released");
             }
+            if (!context.state().getHeader().getRelationsIndexed()) {
+                throw new InvalidInputException(
+                        Reply.Kind.UNAVAILABLE, "extends", "the stored extensions are being indexed after an upgrade");
+            }
+            Reservation root = new Relations(context).findRoot(base);
+            checkRelationCount("extends", root, root.getExtensionsCount());
             reservation
+                    .setRootRequestId(root.getRequestId())
                     .setSource(base.getSource())
                     .setDestination(base.getDestination())
                     .setMbps(base.getMbps())
-                    .setStartS(base.getEndS())
+                    .setStartS(
+                            root.getExtensionsCount() == 0
+                                    ? base.getEndS()
+                                    : root.getExtensionsList().getLast().getEndS())
                     .addAllPath(base.getPathList());
         } else {
             reservation
@@ -88,15 +109,19 @@ record RequestResolver(LeaderContext context) {
                     .setStartS(request.hasStartS() ? request.getStartS() : nowMs / 1000)
                     .addAllPath(request.getPath().getLinksList());
         }
+        if (request.hasDiverseFrom()) {
+            Reservation primary = getConfirmed("diverse_from", customer, request.getDiverseFrom());
+            checkRelationCount("diverse_from", primary, primary.getBackupsCount());
+        }
         checkSites(reservation.getSource(), reservation.getDestination());
         long startS = reservation.getStartS();
         checkStart(request.hasExtendedRequestId() ? "extends" : "start", startS, nowMs / 1000);
-        return reservation
-                .setEndS(startS
-                        + (request.hasDurationS()
-                                ? request.getDurationS()
-                                : computeDurationS(startS, request.getEndS())))
-                .build();
+        long endS = startS
+                + (request.hasDurationS() ? request.getDurationS() : computeDurationS(startS, request.getEndS()));
+        if (endS <= nowMs / 1000) {
+            throw new InvalidInputException("end", "the interval has already ended, at " + Instant.ofEpochSecond(endS));
+        }
+        return reservation.setEndS(endS).build();
     }
 
     /** Validates the path of {@code reservation} and the paths that it must be diverse from. */
@@ -164,6 +189,14 @@ record RequestResolver(LeaderContext context) {
             throw new InvalidInputException(field, "unknown site " + site);
         }
         return domain;
+    }
+
+    private static void checkRelationCount(String field, Reservation other, int count) {
+        if (count >= Relations.MAX_COUNT) {
+            throw new InvalidInputException(
+                    field,
+                    Relations.MAX_COUNT + " reservations already refer to " + other.getRequestId() + " in this way");
+        }
     }
 
     private static void checkStart(String field, long startS, long nowS) {

@@ -4,13 +4,10 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.CommitRecord;
-import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -18,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The second phase in one domain, and the release that may follow it. */
+/** The second phase in one domain. */
 record CommitHandler(
         LeaderContext context, Map<ByteString, Participation> participations, SignalSender sender, OfferSigner signer) {
     /** {@code offers} starts with this domain's own. */
@@ -45,6 +42,9 @@ record CommitHandler(
                         .addAllDownstreamOffers(participation.downstreamOffers)
                         .setTimeMs(context.getTimeMs())));
         participation.entry.markAwaited();
+        if (participation.local.attempt().getDomainsCount() > 1) {
+            context.clockGuard().recordAgreement();
+        }
         if (context.environment().isDebugLogEnabled()) {
             participation.entry.afterCommit(() -> context.environment()
                     .logEvent(
@@ -81,40 +81,6 @@ record CommitHandler(
         if (participation != null) {
             participations.remove(local.key());
             participation.entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
-        }
-    }
-
-    /** At the origin, {@code record} carries the new value of the reservation. */
-    void onRelease(LocalAttempt local, long releasedAtS, LogRecord.Builder record) {
-        Segment segment = context.log().findSegment(local.key());
-        if (segment == null || !segment.hasHold()) {
-            return;
-        }
-        if (!segment.hasReleasedAtS()) {
-            segment = segment.toBuilder().setReleasedAtS(releasedAtS).build();
-            LedgerEntry credit = Billing.createCredit(
-                    context.state().getHeader().getCreditCount() + 1, segment, context.getTimeMs());
-            context.log()
-                    .append(record.setRelease(
-                            ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit)))
-                    .afterCommit(() -> context.environment()
-                            .logEvent(
-                                    "released",
-                                    local.getReservationId(),
-                                    "credit of " + credit.getAmountMicros() + " micros"));
-        }
-        Signal.Builder release = createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS());
-        if (local.isLast()) {
-            onReleased(local);
-        } else {
-            sender.sendDownstreamAfterOriginCommit(local, release);
-        }
-    }
-
-    void onReleased(LocalAttempt local) {
-        Segment segment = context.log().findSegment(local.key());
-        if (segment != null && segment.hasReleasedAtS()) {
-            context.log().afterAppendedRecords(() -> sender.sendUpstream(local, Signal.Type.RELEASED));
         }
     }
 

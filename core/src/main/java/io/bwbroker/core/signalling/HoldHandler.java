@@ -28,6 +28,7 @@ final class HoldHandler {
     private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
     private final LeaderContext context;
+    private final Admitter admitter;
     private final Map<ByteString, Participation> participations;
     private final SignalSender sender;
     private final OfferSigner signer;
@@ -42,6 +43,7 @@ final class HoldHandler {
             OfferSigner signer,
             RefusalRecorder refusals) {
         this.context = context;
+        this.admitter = new Admitter(context);
         this.participations = participations;
         this.sender = sender;
         this.signer = signer;
@@ -143,9 +145,7 @@ final class HoldHandler {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return true;
         }
-        switch (context.getConfig()
-                .getAdmission()
-                .evaluate(local, context.state().getHorizonS())) {
+        switch (admitter.evaluate(local)) {
             case Verdict.Refused refused -> refusals.refuse(local, refused.refusal(), Signal.Type.REFUSED);
             case Verdict.Admissible admissible -> {
                 if (sender.reportIfUnreachable(local)) {
@@ -174,7 +174,7 @@ final class HoldHandler {
                 .setOffer(verdict.offer())
                 .setUpstreamDomain(local.getUpstreamDomain())
                 .setDownstreamDomain(local.getDownstreamDomain())
-                .setPayer(local.isOrigin() ? local.attempt().getCustomer() : local.getUpstreamDomain())
+                .setPayer(local.getPayer())
                 .setBillingTimeS(local.attempt().getArrivalMs() / 1000)
                 .build();
         PendingEntry entry = context.log().append(LogRecord.newBuilder().setHold(hold));

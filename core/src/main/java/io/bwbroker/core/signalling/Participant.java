@@ -10,7 +10,6 @@ import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +38,7 @@ public final class Participant implements NeighbourListener {
     private final SignalSender sender;
     private final HoldHandler holds;
     private final CommitHandler commits;
+    private final ReleaseHandler releases;
     private final ProbeHandler probes;
     private final RecoveryHandler recoveries;
     private final Scheduler.PeriodicCheck stallCheck;
@@ -56,6 +56,7 @@ public final class Participant implements NeighbourListener {
         holds = new HoldHandler(context, participations, sender, signer, refusals);
         recoveries = new RecoveryHandler(context, participations, sender, holds, refusals);
         commits = new CommitHandler(context, participations, sender, signer);
+        releases = new ReleaseHandler(context, sender);
         probes = new ProbeHandler(context, sender);
         stallCheck = context.scheduler().createPeriodicCheck(this::checkStalledAttempts);
         for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
@@ -79,10 +80,10 @@ public final class Participant implements NeighbourListener {
         dispatch(local, SignalSender.createSignal(type, local).build());
     }
 
-    /** Appends the origin's decision, atomically with the new value of the reservation, and starts the commit. */
-    public void decide(LocalAttempt local, List<Offer> offers, Reservation reservation) {
+    /** Appends the origin's decision, in {@code record} with the new value of the reservation, and starts the commit. */
+    public void decide(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
         Participation participation = Objects.requireNonNull(participations.get(local.key()), "the origin has no hold");
-        commits.appendCommit(participation, offers, LogRecord.newBuilder().setReservation(reservation));
+        commits.appendCommit(participation, offers, record);
         resendCommit(local);
         holds.scheduleQueueCheck();
     }
@@ -92,10 +93,9 @@ public final class Participant implements NeighbourListener {
         stallCheck.ensureScheduled();
     }
 
-    /** Starts or repeats the release of a {@code RELEASING} reservation, which is stored with the release record. */
-    public void release(LocalAttempt local, Reservation reservation) {
-        commits.onRelease(
-                local, reservation.getReleasedAtS(), LogRecord.newBuilder().setReservation(reservation));
+    /** Starts or repeats the release of the {@code RELEASING} reservation in {@code record}, which becomes the release record. */
+    public void release(LocalAttempt local, LogRecord.Builder record) {
+        releases.onRelease(local, record.getReservation().getReleasedAtS(), record);
     }
 
     @Override
@@ -174,10 +174,10 @@ public final class Participant implements NeighbourListener {
             }
             case COMMITTED -> commits.onCommitted(local);
             case RELEASE -> {
-                commits.onRelease(local, signal.getReleasedAtS(), LogRecord.newBuilder());
+                releases.onRelease(local, signal.getReleasedAtS(), LogRecord.newBuilder());
                 holds.scheduleQueueCheck();
             }
-            case RELEASED -> commits.onReleased(local);
+            case RELEASED -> releases.onReleased(local, signal.getReleaseTimesSList());
             case PROBE, QUOTE -> {
                 if (!participations.containsKey(local.key())) {
                     probes.onProbe(local, signal.getType());

@@ -23,6 +23,7 @@ final class ProbeHandler {
     private static final int MAX_REMEMBERED_PROBES = 16_384;
 
     private final LeaderContext context;
+    private final Admitter admitter;
     private final SignalSender sender;
     private final RefusalRecorder refusals;
     /** The probes that were forwarded, oldest first, so that an answer cannot be made up downstream. */
@@ -30,6 +31,7 @@ final class ProbeHandler {
 
     ProbeHandler(LeaderContext context, SignalSender sender) {
         this.context = context;
+        this.admitter = new Admitter(context);
         this.sender = sender;
         this.refusals = new RefusalRecorder(context, sender);
     }
@@ -98,9 +100,7 @@ final class ProbeHandler {
 
     /** Returns null if the probe ends here, having answered it. */
     private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
-        switch (context.getConfig()
-                .getAdmission()
-                .evaluate(local, context.state().getHorizonS())) {
+        switch (admitter.evaluate(local)) {
             case Verdict.Admissible admissible -> {
                 return admissible;
             }

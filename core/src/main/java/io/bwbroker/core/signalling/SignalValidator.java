@@ -35,13 +35,20 @@ final class SignalValidator {
                         : "price_scopes is out of range";
             case COMMIT -> findOfferProblem(signal, downstreamCount + 1);
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
-            case RELEASE ->
-                signal.getReleasedAtS() < 0 || signal.getReleasedAtS() > Limits.MAX_TIME_S
-                        ? "released_at_s is out of range"
-                        : null;
+            case HOLD, PROBE, RECOVER -> local.isCanonical() ? null : "the attempt has unknown or repeated fields";
+            case RELEASE -> isValidTime(signal.getReleasedAtS()) ? null : "released_at_s is out of range";
+            case RELEASED ->
+                (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)
+                                && signal.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
+                        ? null
+                        : "release_times_s does not fit the path";
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
+    }
+
+    private static boolean isValidTime(long timeS) {
+        return timeS >= 0 && timeS <= Limits.MAX_TIME_S;
     }
 
     private static @Nullable String findOfferProblem(Signal signal, int expectedCount) {

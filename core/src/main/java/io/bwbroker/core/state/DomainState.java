@@ -1,7 +1,7 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.ledger.Billing;
@@ -17,18 +17,22 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +40,11 @@ import org.jspecify.annotations.Nullable;
  * followers, and without reading the store. Memory holds the calendars and what is in flight; the rest is in the store.
  */
 public final class DomainState {
-    /** The version of log entries and of the store's rows. */
-    public static final int FORMAT_VERSION = 1;
+    /** The version of log entries and of the store's rows. Each version reads all earlier ones. */
+    public static final int FORMAT_VERSION = 2;
+
+    /** Format version 1 logged a neighbour's unknown fields, nested as deeply as a signal allows. */
+    private static final int MAX_ENTRY_NESTING = 128;
 
     /** The change that a record makes to the hold table and to the two loads of a hold's links: 1, 0 or -1 each. */
     private enum Transition {
@@ -66,17 +73,24 @@ public final class DomainState {
 
     private final String domainId;
     private final Consumer<DomainConfig> configListener;
+    private final KeyValueStore store;
     private final Transaction.Direct committedTransaction;
     private final LinkTable links = new LinkTable();
     private final HoldTable holds = new HoldTable();
     private final Map<ByteString, Reservation> openReservations = new LinkedHashMap<>();
     private StateHeader.Builder header = StateHeader.newBuilder();
     private ActiveConfig config;
+    private LiveCounts liveCounts = new LiveCounts();
+    /** The horizon of the calendars. It follows that of {@code header} when its record commits. */
+    private long prunedUntilS;
+    /** The rollback actions of the records that this node has applied as the leader and that are not committed. */
+    private Supplier<Stream<Runnable>> uncommittedActions = Stream::empty;
 
     /** Loads the state from {@code store}. {@code configListener} receives each committed configuration. */
     public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
         this.domainId = domainId;
         this.configListener = configListener;
+        this.store = store;
         this.committedTransaction = new Transaction.Direct(store);
         StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
         DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
@@ -85,7 +99,7 @@ public final class DomainState {
         if (storedHeader != null && storedConfig != null) {
             checkFormatVersion("the store", storedHeader.getFormatVersion());
             header = storedHeader.toBuilder();
-            loadLiveState(store);
+            loadLiveState();
             configListener.accept(storedConfig);
         }
     }
@@ -110,8 +124,13 @@ public final class DomainState {
         return header.build();
     }
 
+    public LiveCounts getLiveCounts() {
+        return liveCounts;
+    }
+
+    /** Returns the time before which the calendars are pruned, or are about to be. */
     public long getHorizonS() {
-        return header.getHorizonS();
+        return Math.max(header.getHorizonS(), prunedUntilS);
     }
 
     public long getNextDecisionSeq() {
@@ -130,8 +149,10 @@ public final class DomainState {
     public void applyCommittedEntry(byte[] serializedEntry) {
         LogEntry entry;
         try {
-            entry = LogEntry.parseFrom(serializedEntry);
-        } catch (InvalidProtocolBufferException e) {
+            CodedInputStream input = CodedInputStream.newInstance(serializedEntry);
+            input.setRecursionLimit(MAX_ENTRY_NESTING);
+            entry = LogEntry.parseFrom(input);
+        } catch (IOException e) {
             throw new IllegalStateException("a committed log entry is malformed", e);
         }
         checkFormatVersion("a log entry", entry.getFormatVersion());
@@ -151,12 +172,15 @@ public final class DomainState {
             case ABORT_HOLD -> resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
+            case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
+            case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
             case COMPLETE_RESERVATION -> completeReservation(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
             case HORIZON_S -> {
                 header.setHorizonS(record.getHorizonS());
-                transaction.onCommit(() -> links.prune(record.getHorizonS()));
+                transaction.onCommit(() -> moveHorizon(record.getHorizonS()));
             }
             case DOCUMENT ->
                 transaction.put(Table.DOCUMENT.createKey(record.getDocument().getNameBytes()), record.getDocument());
@@ -165,27 +189,67 @@ public final class DomainState {
         if (record.hasReservation()) {
             putReservation(record.getReservation(), transaction);
         }
+        for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
+            putReservation(record.getRelatedReservations(i), transaction);
+        }
     }
 
     void writeHeader(Transaction transaction) {
-        transaction.put(Table.HEADER.getFirstKey(), header.build());
+        transaction.put(
+                Table.HEADER.getFirstKey(),
+                header.setFormatVersion(FORMAT_VERSION).build());
     }
 
     void resetHeader(StateHeader earlierHeader) {
         header = earlierHeader.toBuilder();
     }
 
-    private void loadLiveState(KeyValueStore store) {
-        links.setCapacities(config.getMessage());
-        links.prune(header.getHorizonS());
-        new History(store).scanAllocations(header.getHorizonS(), allocation -> {
-            links.addLoad(allocation, 1, 1);
+    void setUncommittedActions(Supplier<Stream<Runnable>> actions) {
+        uncommittedActions = actions;
+    }
+
+    /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
+    private void moveHorizon(long horizonS) {
+        if (horizonS < prunedUntilS) {
+            loadCalendars(horizonS);
+        } else {
+            pruneCalendars(horizonS);
+        }
+    }
+
+    private void pruneCalendars(long horizonS) {
+        prunedUntilS = horizonS;
+        links.prune(horizonS);
+        liveCounts.prune(horizonS);
+    }
+
+    private void loadCalendars(long horizonS) {
+        links.clearLoads();
+        liveCounts = new LiveCounts();
+        pruneCalendars(horizonS);
+        new History(store).scanAllocations(horizonS, allocation -> {
+            addLoad(allocation, 1, 1);
             return true;
         });
+        scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
+        uncommittedActions.get().forEach(action -> {
+            if (action instanceof Reversal(var _, Hold hold, Transition transition)) {
+                addLoad(hold.getAllocation(), transition.totalSign, transition.committedSign);
+            }
+        });
+    }
+
+    private void scanStoredHolds(Consumer<Hold> visitor) {
         store.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
-            changeTables(hold, Transition.PLACE, 1);
+            visitor.accept(hold);
             return true;
         });
+    }
+
+    private void loadLiveState() {
+        links.setCapacities(config.getMessage());
+        loadCalendars(header.getHorizonS());
+        scanStoredHolds(holds::add);
         store.scan(
                 Table.OPEN_RESERVATION.getFirstKey(),
                 Table.OPEN_RESERVATION.getEndKey(),
@@ -236,11 +300,26 @@ public final class DomainState {
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
         applyTransition(hold, Transition.RELEASE, transaction);
-        header.setCreditCount(checkNextSeq("credit", release.getCredit().getSeq(), header.getCreditCount()));
-        appendRow(Table.CREDIT.createKey(header.getCreditCount()), release.getCredit(), transaction);
+        if (release.hasCredit()) {
+            insertCredit(release.getCredit(), transaction);
+        } else {
+            transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
+        }
         transaction.delete(StoreKeys.createAllocationKey(
                 hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
         transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void applyCredit(ReleaseRecord release, Transaction transaction) {
+        Hold hold = release.getSegment().getHold();
+        insertCredit(release.getCredit(), transaction);
+        transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
+        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void insertCredit(LedgerEntry credit, Transaction transaction) {
+        header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
+        appendRow(Table.CREDIT.createKey(credit.getSeq()), credit, transaction);
     }
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {
@@ -331,7 +410,12 @@ public final class DomainState {
         } else if (transition.holdSign == -direction) {
             holds.remove(hold);
         }
-        links.addLoad(hold.getAllocation(), direction * transition.totalSign, direction * transition.committedSign);
+        addLoad(hold.getAllocation(), direction * transition.totalSign, direction * transition.committedSign);
+    }
+
+    private void addLoad(Allocation allocation, int totalSign, int committedSign) {
+        links.addLoad(allocation, totalSign, committedSign);
+        liveCounts.add(allocation, totalSign);
     }
 
     private static long checkNextSeq(String kind, long seq, long count) {
@@ -342,9 +426,9 @@ public final class DomainState {
     }
 
     private static void checkFormatVersion(String source, int formatVersion) {
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException(
-                    source + " has formatVersion=" + formatVersion + ", but this release reads " + FORMAT_VERSION);
+                    source + " has formatVersion=" + formatVersion + ", but this release reads 1 to " + FORMAT_VERSION);
         }
     }
 }

@@ -17,6 +17,7 @@ public record LeaderContext(
         LeaderLog log,
         KeyValueStore store,
         Scheduler scheduler,
+        ClockGuard clockGuard,
         BrokerEnvironment environment,
         BrokerOptions options) {
     public long getNowMs() {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ public final class LeaderLog {
     public LeaderLog(DomainState state, KeyValueStore store) {
         this.state = state;
         this.store = store;
+        state.setUncommittedActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
+                .flatMap(entry -> entry.getRollbackActions().stream()));
     }
 
     public PendingEntry append(LogRecord.Builder builder) {
@@ -114,6 +117,7 @@ public final class LeaderLog {
     public void rollBack() {
         unproposedEntries.reversed().forEach(PendingEntry::rollBack);
         proposedEntries.reversed().forEach(PendingEntry::rollBack);
+        state.setUncommittedActions(Stream::empty);
     }
 
     @SuppressWarnings("unchecked")

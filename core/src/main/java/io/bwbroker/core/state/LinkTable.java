@@ -72,6 +72,13 @@ public final class LinkTable {
         }
     }
 
+    void clearLoads() {
+        for (LinkCalendar calendar : calendars.values()) {
+            calendar.getTotal().clear();
+            calendar.getCommitted().clear();
+        }
+    }
+
     void prune(long horizonS) {
         calendars.values().forEach(calendar -> calendar.prune(horizonS));
     }

@@ -132,6 +132,10 @@ public final class PendingEntry implements Transaction {
         commitActions.clear();
     }
 
+    List<Runnable> getRollbackActions() {
+        return rollbackActions;
+    }
+
     void rollBack() {
         rollbackActions.reversed().forEach(Runnable::run);
     }

@@ -23,6 +23,8 @@ public final class StoreKeys {
         HEADER('m'),
         /** {@code Reservation} by customer and request ID, while it is undecided, committing or releasing. */
         OPEN_RESERVATION('o'),
+        /** {@code Hold} by seq, from its release until its credit. */
+        PENDING_CREDIT('p'),
         /** {@code Reservation} by customer and request ID. */
         RESERVATION('q'),
         /** {@code LedgerEntry} by seq. */

@@ -3,12 +3,12 @@ package io.bwbroker.node.peer;
 import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.signalling.SignalDecoder;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.NeighbourConnection.Status;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.proto.SignalBatch;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -161,7 +161,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         switch (type) {
             case HEARTBEAT -> {}
             case SIGNALS -> {
-                for (Signal signal : SignalBatch.parseFrom(payload).getSignalsList()) {
+                for (Signal signal : SignalDecoder.decodeSignals(payload)) {
                     owner.getListener().onSignal(domainId, signal);
                 }
             }

@@ -1,5 +1,6 @@
 package io.bwbroker.node.reconcile;
 
+import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.ledger.History;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.reconcile.Account;
@@ -89,13 +90,14 @@ record Border(Proposal proposal, boolean initiator) {
         @Override
         public boolean test(LedgerEntry entry) {
             lastSeq = entry.getSeq();
-            if (isInPeriod(entry.getBillingTimeS()) && isShared(entry)) {
-                boolean localIsUpstream = entry.getDownstreamDomain().equals(getNeighbourId());
+            boolean localIsUpstream = entry.getDownstreamDomain().equals(getNeighbourId());
+            long billingTimeS = localIsUpstream ? Billing.getDownstreamBillingTimeS(entry) : entry.getBillingTimeS();
+            if (isInPeriod(billingTimeS) && isShared(entry)) {
                 visitor.accept(BorderEntry.newBuilder()
                         .setAccount(getAccount(credit, localIsUpstream))
                         .setReservationId(entry.getReservationId())
                         .setMicros(entry.getDownstreamMicros() + (localIsUpstream ? 0 : entry.getAmountMicros()))
-                        .setBillingTimeS(entry.getBillingTimeS())
+                        .setBillingTimeS(billingTimeS)
                         .setRecent(credit && entry.getTimeMs() > recentTimeMs)
                         .build());
             }

@@ -17,8 +17,8 @@ import java.util.Set;
  * parties' first snapshots.
  *
  * <p>No domain writes a charge before all holds on the path are committed, and one record turns a hold into its charge.
- * So for each of the neighbour's charges, a correct domain has the hold or the charge. Likewise one record turns an
- * allocation into its credit, so for each of the neighbour's credits it has the allocation or the credit.
+ * So for each of the neighbour's charges, a correct domain has the hold or the charge. Likewise, for each of the
+ * neighbour's credits it has the allocation, the pending credit or the credit.
  */
 record InFlightCheck(Border border, LocalDomain.LedgerSnapshot snapshot, Border.LedgerPosition comparedPosition) {
     InFlightClaim createClaim(List<EntryComparison> mismatches) {
@@ -77,6 +77,13 @@ record InFlightCheck(Border border, LocalDomain.LedgerSnapshot snapshot, Border.
             }
             return !missingIds.isEmpty();
         });
+        snapshot.rows()
+                .scan(Table.PENDING_CREDIT.getFirstKey(), Table.PENDING_CREDIT.getEndKey(), Hold.parser(), hold -> {
+                    if (missingIds.remove(hold.getAllocation().getReservationId())) {
+                        unreleasedIds.add(hold.getAllocation().getReservationId());
+                    }
+                    return !missingIds.isEmpty();
+                });
         new History(snapshot.rows()).scanCharges(0, charge -> {
             if (border.isShared(charge) && unreleasedIds.remove(charge.getReservationId())) {
                 boolean localIsUpstream = charge.getDownstreamDomain().equals(border.getNeighbourId());

@@ -19,6 +19,8 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     /** The third promise. */
     public static final long HOLD_RELEASE_TIMEOUT_MS = 10_000;
 
+    private static final long REPLICATION_TIMEOUT_MS = 1_000;
+
     public static CheckedFederation start(
             Federation federation,
             Conditions conditions,
@@ -54,15 +56,25 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     /** Also compares the memory of the nodes, which a faulty rollback or restore would leave different. */
     public void checkReplicasAgree() {
         for (SimulatedDomain domain : federation.listDomains()) {
-            List<Object> expectedState = describeState(domain.getLeader());
-            for (SimulatedNode node : domain.listNodes()) {
-                if (node.isLeader() && node != domain.getLeader()) {
-                    continue;
-                }
-                List<Object> state = describeState(node);
-                verify(state.equals(expectedState), "%s has %s, but its leader has %s", node, state, expectedState);
+            // An idle leader logs the verified time now and then, which takes a moment to reach the followers.
+            federation.getScheduler().runUntil(() -> findDifference(domain) == null, REPLICATION_TIMEOUT_MS);
+            String difference = findDifference(domain);
+            verify(difference == null, "%s", difference);
+        }
+    }
+
+    private static String findDifference(SimulatedDomain domain) {
+        List<Object> expectedState = describeState(domain.getLeader());
+        for (SimulatedNode node : domain.listNodes()) {
+            if (node.isLeader() && node != domain.getLeader()) {
+                continue;
+            }
+            List<Object> state = describeState(node);
+            if (!state.equals(expectedState)) {
+                return node + " has " + state + ", but its leader has " + expectedState;
             }
         }
+        return null;
     }
 
     private static List<Object> describeState(SimulatedNode node) {

@@ -64,7 +64,7 @@ public final class DomainModel {
                 holds.remove(key);
                 allocations.remove(key);
             }
-            case Hold hold -> addHold(key, hold);
+            case Hold hold when key.startsWith(Table.HOLD.getFirstKey()) -> addHold(key, hold);
             case Allocation allocation -> {
                 allocations.put(key, allocation);
                 checkCapacity(allocation.getLinksList());
@@ -133,7 +133,9 @@ public final class DomainModel {
         Segment previous = segments.put(attemptKey, segment);
         Attempt attempt = Envelope.parseAttempt(attemptKey);
         verify(
-                previous == null || (previous.hasHold() && !previous.hasReleasedAtS() && segment.hasReleasedAtS()),
+                previous == null
+                        || (previous.hasHold() && !previous.hasReleasedAtS() && segment.hasReleasedAtS())
+                        || (previous.getCreditPending() && previous.getReleasedAtS() == segment.getReleasedAtS()),
                 "%s replaces the tombstone %s with %s",
                 id,
                 previous,
@@ -156,6 +158,27 @@ public final class DomainModel {
                 reservations.put(id + '/' + reservation.getCustomer() + '/' + reservation.getRequestId(), reservation);
         if (previous != null) {
             Outcomes.checkSuccessor(previous, reservation);
+        }
+        if (reservation.getPhase() == Reservation.Phase.COMMITTING
+                && !reservation.getRootRequestId().isEmpty()) {
+            checkExtension(reservation);
+        }
+    }
+
+    /** No two booked extensions of one chain buy the same time. */
+    private void checkExtension(Reservation extension) {
+        for (Reservation other : reservations.values()) {
+            boolean booked =
+                    other.getPhase() == Reservation.Phase.COMMITTING || other.getPhase() == Reservation.Phase.CONFIRMED;
+            verify(
+                    other == extension
+                            || !booked
+                            || !other.getRootRequestId().equals(extension.getRootRequestId())
+                            || other.getEndS() <= extension.getStartS()
+                            || extension.getEndS() <= other.getStartS(),
+                    "the extensions %s and %s overlap",
+                    other,
+                    extension);
         }
     }
 

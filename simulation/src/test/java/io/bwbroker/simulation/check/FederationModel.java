@@ -131,7 +131,7 @@ public final class FederationModel implements Observer {
             case HELD, REFUSED ->
                 sender.hasEverHeld(key) || (signal.getType() == Signal.Type.REFUSED && segment != null);
             case COMMITTED -> sender.hasCommitted(key);
-            case RELEASED -> segment != null && segment.hasReleasedAtS();
+            case RELEASED -> segment != null && segment.hasReleasedAtS() && !segment.getCreditPending();
             case ABORT ->
                 !isHonest(attempt)
                         || (origin.findHold(key) == null

@@ -74,14 +74,17 @@ final class LedgerChecker {
                     reservation);
         }
         long downstreamMicros = 0;
-        long billingTimeS =
-                listEntries.apply(model.getDomain(path.getFirst())).getFirst().getBillingTimeS();
+        long downstreamTimeS =
+                listEntries.apply(model.getDomain(path.getLast())).getFirst().getBillingTimeS();
         for (int i = path.size() - 1; i >= 0; i--) {
             LedgerEntry entry = listEntries.apply(model.getDomain(path.get(i))).getFirst();
             verify(
                     entry.getAmountMicros() == getExpectedMicros.applyAsLong(reservation.getHops(i))
                             && entry.getDownstreamMicros() == downstreamMicros
-                            && entry.getBillingTimeS() == billingTimeS
+                            && (entry.hasDownstreamBillingTimeS()
+                                            ? entry.getDownstreamBillingTimeS()
+                                            : entry.getBillingTimeS())
+                                    == downstreamTimeS
                             && entry.getPayer().equals(i == 0 ? reservation.getCustomer() : path.get(i - 1)),
                     "the entry %s of %s disagrees with downstreamMicros=%s or with %s",
                     entry,
@@ -89,6 +92,7 @@ final class LedgerChecker {
                     downstreamMicros,
                     reservation);
             downstreamMicros += entry.getAmountMicros();
+            downstreamTimeS = entry.getBillingTimeS();
         }
         return downstreamMicros;
     }

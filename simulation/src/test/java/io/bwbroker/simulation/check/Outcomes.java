@@ -28,9 +28,13 @@ public final class Outcomes {
         verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
     }
 
-    /** Clears what a release changes. */
+    /** Clears what a release, an extension or a backup changes. */
     private static Reservation extractOutcome(Reservation reservation) {
-        Reservation.Builder outcome = reservation.toBuilder().clearPhase().clearReleasedAtS();
+        Reservation.Builder outcome = reservation.toBuilder()
+                .clearPhase()
+                .clearReleasedAtS()
+                .clearExtensions()
+                .clearBackups();
         outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);
         return outcome.build();
     }

@@ -38,7 +38,7 @@ final class RequestChecker {
             Reservation extended = findReservation.apply(request.getExtendedRequestId());
             valid &= extended.getPathList().equals(result.getPathList())
                     && extended.getMbps() == result.getMbps()
-                    && extended.getEndS() == result.getStartS();
+                    && extended.getEndS() <= result.getStartS();
         } else {
             valid &= request.getMbps() == result.getMbps()
                     && request.getDestination().equals(result.getDestination())

@@ -25,7 +25,9 @@ final class RandomRun {
         BrokerOptions options = new BrokerOptions(
                 random.nextBoolean() ? ContentionPolicy.BACKOFF : ContentionPolicy.PRIORITY,
                 random.nextInt(4) > 0,
-                random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold());
+                random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold(),
+                BrokerOptions.DEFAULT.maxLiveReservations(),
+                seed % 2 == 0 ? 3_000 : BrokerOptions.DEFAULT.horizonIntervalMs());
         Federation federation = new Federation(seed, spec, options, false);
         Scheduler scheduler = federation.getScheduler();
         Conditions conditions = drawConditions(scheduler);

@@ -140,7 +140,9 @@ final class RandomWorkload {
             request.setStartS(drawHourS());
         }
         if (scheduler.drawBoolean(0.4)) {
-            request.setPath(path);
+            if (path.getLinksCount() > 0) {
+                request.setPath(path);
+            }
         } else if (scheduler.drawBoolean(0.2)) {
             request.setProtectable(true);
         }

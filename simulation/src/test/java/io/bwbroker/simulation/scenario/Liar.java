@@ -1,5 +1,6 @@
 package io.bwbroker.simulation.scenario;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Signal;
@@ -13,6 +14,8 @@ final class Liar {
     static final String ID = "liar";
     static final String LINK_ID = "liar-link";
     static final int HOLD_QUOTA = 4;
+    /** The default recursion limit of the protobuf parser. */
+    static final int MAX_FRAME_NESTING = 100;
 
     private Liar() {}
 
@@ -38,6 +41,18 @@ final class Liar {
                 .setStartS(Scheduler.EPOCH_MS / 1000)
                 .setEndS(Scheduler.EPOCH_MS / 1000 + 3_600)
                 .setArrivalMs(Scheduler.EPOCH_MS);
+    }
+
+    static UnknownFieldSet createNestedGroups(int depth) {
+        return depth == 0
+                ? UnknownFieldSet.getDefaultInstance()
+                : UnknownFieldSet.newBuilder()
+                        .addField(
+                                14,
+                                UnknownFieldSet.Field.newBuilder()
+                                        .addGroup(createNestedGroups(depth - 1))
+                                        .build())
+                        .build();
     }
 
     static Signal createSignal(Signal.Type type, Attempt.Builder attempt) {

@@ -11,7 +11,9 @@ import static io.bwbroker.proto.Signal.Type.REFUSED;
 import static io.bwbroker.proto.Signal.Type.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.signalling.SignalDecoder;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -19,8 +21,10 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.SignalBatch;
 import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -214,6 +218,76 @@ class LyingNeighbourTest {
         }
         scenario.finishAndExpect("r", Phase.REFUSED);
         assertThat(call.getValue().getTotalMicros()).isZero();
+    }
+
+    @Test
+    void cannotLogUnknownFields() throws InvalidProtocolBufferException {
+        Signal held = createHeldWithUnknownFields();
+        sendLie(SignalDecoder.decodeSignals(
+                        SignalBatch.newBuilder().addSignals(held).build().toByteArray())
+                .getFirst());
+
+        assertThat(scenario.getModel("d1").findSegment(held.getAttempt()).getDownstreamOffersList())
+                .containsExactly(Offer.getDefaultInstance());
+    }
+
+    /** Format version 1 logged such an offer. */
+    @Test
+    void loggedUnknownFieldsAreReplayed() {
+        sendLie(createHeldWithUnknownFields());
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.federation.getDomain("d1").listNodes())
+                .allSatisfy(node -> assertThat(
+                                node.getBroker().getLocalView().getCounts().getChargeCount())
+                        .isEqualTo(1));
+    }
+
+    @Test
+    void cannotLogPaddedAttempt() {
+        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setUnknownFields(Liar.createNestedGroups(1))));
+
+        assertThat(scenario.checked.model().countHolds()).isZero();
+    }
+
+    @Test
+    void cannotMoveChargeToAnotherPeriod() {
+        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setArrivalMs(Scheduler.EPOCH_MS - 400_000)));
+        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(2).setArrivalMs(Scheduler.EPOCH_MS + 400_000)));
+
+        assertThat(scenario.listSent("d1", Liar.ID, Signal.Type.REFUSED))
+                .extracting(signal -> signal.getRefusal().getRule())
+                .containsExactly("clock_skew", "clock_skew");
+    }
+
+    @Test
+    void isNotRefundedTimeThatItUsed() {
+        Signal commit = holdAndCreateCommit();
+        sendLie(commit);
+        scenario.runForMs(4_000_000);
+        sendLie(commit.toBuilder()
+                .setType(RELEASE)
+                .setReleasedAtS(Scheduler.EPOCH_MS / 1000)
+                .build());
+
+        for (String domainId : List.of("d1", "d2")) {
+            assertThat(scenario.getModel(domainId).listCredits("liar/customer/r1"))
+                    .singleElement()
+                    .satisfies(credit -> {
+                        assertThat(credit.getAmountMicros() + credit.getDownstreamMicros())
+                                .isZero();
+                        assertThat(credit.getBillingTimeS()).isGreaterThan(Scheduler.EPOCH_MS / 1000 + 4_000);
+                    });
+        }
+    }
+
+    private Signal createHeldWithUnknownFields() {
+        scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
+        scenario.settle();
+        return scenario.listSent("d1", Liar.ID, HOLD).getFirst().toBuilder()
+                .setType(HELD)
+                .addOffers(Offer.newBuilder().setUnknownFields(Liar.createNestedGroups(Liar.MAX_FRAME_NESTING - 2)))
+                .build();
     }
 
     private Signal holdAndCreateCommit() {

@@ -15,6 +15,7 @@ import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,26 @@ final class Scenario {
         int deposedIndex = getLeader(domainId).getIndex();
         failOver(domainId);
         federation.getDomain(domainId).crash(deposedIndex);
+    }
+
+    void setClockOffsetMs(String domainId, long offsetMs) {
+        SimulatedDomain domain = federation.getDomain(domainId);
+        for (int index = 0; index < domain.getNodeCount(); index++) {
+            domain.setClockOffsetMs(index, offsetMs);
+        }
+    }
+
+    /** Runs a call at the leader of d0 until the brokers are idle or wait. */
+    Call<Reservation> reserve(String requestId, ReservationRequest.Builder request) {
+        Call<Reservation> call = client.reserve(getLeader("d0"), requestId, request.build());
+        settle();
+        return call;
+    }
+
+    Call<Reservation> release(String requestId) {
+        Call<Reservation> call = client.release(getLeader("d0"), requestId);
+        settle();
+        return call;
     }
 
     void settle() {

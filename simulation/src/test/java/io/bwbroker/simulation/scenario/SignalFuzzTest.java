@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.Limits;
+import io.bwbroker.core.signalling.SignalDecoder;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.SignalBatch;
 import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -103,7 +106,42 @@ class SignalFuzzTest {
                         .setReasonValue(random.nextInt(8))
                         .setDomain(random.nextInt(4) > 0 ? Liar.ID : pickElement(random, NAMES))
                         .setLink(random.nextBoolean() ? "" : pickElement(random, NAMES)));
-        return random.nextInt(10) == 0 ? corruptByte(random, signal.build()) : signal.build();
+        if (random.nextInt(4) == 0) {
+            signal.addReleaseTimesS(pickElement(random, NUMBERS));
+        }
+        if (random.nextInt(3) == 0) {
+            addUnknownFields(random, signal, 1);
+        }
+        return decodeFrame(random.nextInt(10) == 0 ? corruptByte(random, signal.build()) : signal.build());
+    }
+
+    /** Nests groups in a random part of {@code message}, as deeply as a frame allows. A signal has {@code depth} 1. */
+    private static void addUnknownFields(Random random, Message.Builder message, int depth) {
+        List<Message.Builder> parts = new ArrayList<>();
+        message.getAllFields().forEach((field, _) -> {
+            if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+                parts.add(
+                        field.isRepeated()
+                                ? message.getRepeatedFieldBuilder(field, message.getRepeatedFieldCount(field) - 1)
+                                : message.getFieldBuilder(field));
+            }
+        });
+        if (parts.isEmpty() || random.nextInt(5) == 0) {
+            message.setUnknownFields(Liar.createNestedGroups(Liar.MAX_FRAME_NESTING - depth));
+        } else {
+            addUnknownFields(random, pickElement(random, parts), depth + 1);
+        }
+    }
+
+    /** Takes the way of a node, so that what reaches the log and the followers' replay came from a frame. */
+    private static Signal decodeFrame(Signal signal) {
+        try {
+            return SignalDecoder.decodeSignals(
+                            SignalBatch.newBuilder().addSignals(signal).build().toByteArray())
+                    .getFirst();
+        } catch (InvalidProtocolBufferException e) {
+            return Signal.getDefaultInstance();
+        }
     }
 
     /** Returns the type that an honest neighbour would send next, so that runs reach the later phases. */

@@ -1,6 +1,7 @@
 package io.bwbroker.node.api.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -66,6 +67,17 @@ public final class ReservationDocuments {
         }
         Json.writeUnlessEmpty(json, "extends", reservation.getRequest().getExtendedRequestId());
         Json.writeUnlessEmpty(json, "diverse_from", reservation.getRequest().getDiverseFrom());
+        if (reservation.getExtensionsCount() > 0) {
+            Json.writeStrings(
+                    json,
+                    "extensions",
+                    reservation.getExtensionsList().stream()
+                            .map(Extension::getRequestId)
+                            .toList());
+        }
+        if (reservation.getBackupsCount() > 0) {
+            Json.writeStrings(json, "backups", reservation.getBackupsList());
+        }
         Json.writeTimeMs(json, "created_at", reservation.getArrivalMs());
     }
 

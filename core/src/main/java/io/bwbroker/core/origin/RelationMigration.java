@@ -1,0 +1,51 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Lists the extensions and backups that format version 1 stored in the reservations that they refer to, in short steps. */
+record RelationMigration(LeaderContext context) {
+    private static final int STEP_ROW_COUNT = 500;
+    private static final long STEP_INTERVAL_MS = 2;
+
+    void start() {
+        if (!context.state().getHeader().getRelationsIndexed()) {
+            runStep(Table.RESERVATION.getFirstKey());
+        }
+    }
+
+    private void runStep(ByteString fromKey) {
+        List<Reservation> rows = new ArrayList<>();
+        context.store()
+                .scan(
+                        fromKey,
+                        Table.RESERVATION.getEndKey(),
+                        Reservation.parser(),
+                        row -> rows.add(row) && rows.size() < STEP_ROW_COUNT);
+        for (Reservation row : rows) {
+            if (RequestResolver.findReferencedId(row.getRequest()) != null) {
+                // The store lacks the records that are not committed yet.
+                Reservation current = context.log()
+                        .findReservation(StoreKeys.createReservationKey(row.getCustomer(), row.getRequestId()));
+                context.log()
+                        .append(new Relations(context)
+                                .addRelatedReservations(LogRecord.newBuilder(), Objects.requireNonNull(current)));
+            }
+        }
+        if (rows.size() < STEP_ROW_COUNT) {
+            context.log().append(LogRecord.newBuilder().setRelationsIndexed(true));
+        } else {
+            ByteString nextKey = StoreKeys.createReservationKey(
+                    rows.getLast().getCustomer(), rows.getLast().getRequestId() + '\0');
+            context.log()
+                    .afterAppendedRecords(() -> context.scheduler().schedule(STEP_INTERVAL_MS, () -> runStep(nextKey)));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.bwbroker.core.signalling;
+
+import static io.bwbroker.core.signalling.SignalSender.createSignal;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+
+/**
+ * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
+ * clock bounds. {@code RELEASED} brings the times of the downstream domains, so both sides of a border write the same credit.
+ */
+record ReleaseHandler(LeaderContext context, SignalSender sender) {
+    /** At the origin, {@code record} carries the new value of the reservation. */
+    void onRelease(LocalAttempt local, long claimedTimeS, LogRecord.Builder record) {
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null || !segment.hasHold()) {
+            return;
+        }
+        if (!segment.hasReleasedAtS()) {
+            long releasedAtS =
+                    local.isOrigin() ? claimedTimeS : context.clockGuard().boundEventTimeS(claimedTimeS);
+            segment = segment.toBuilder()
+                    .setReleasedAtS(releasedAtS)
+                    .setCreditPending(!local.isLast())
+                    .build();
+            ReleaseRecord release = local.isLast()
+                    ? createCreditRecord(local, segment)
+                    : ReleaseRecord.newBuilder().setSegment(segment).build();
+            context.log().append(record.setRelease(release)).markAwaited();
+            if (releasedAtS != claimedTimeS) {
+                context.environment()
+                        .logEvent(
+                                "release_time_replaced",
+                                local.getReservationId(),
+                                "released_at from " + local.getUpstreamDomain() + " differs by "
+                                        + (claimedTimeS - releasedAtS) + " s");
+            }
+        }
+        if (local.isLast()) {
+            onReleased(local, List.of());
+        } else {
+            sender.sendDownstreamAfterOriginCommit(
+                    local, createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS()));
+        }
+    }
+
+    /** Rule 3: relayed only with this domain's own committed credit. */
+    void onReleased(LocalAttempt local, List<Long> downstreamTimesS) {
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null || !segment.hasReleasedAtS()) {
+            return;
+        }
+        if (segment.getCreditPending()) {
+            long releasedAtS = segment.getReleasedAtS();
+            boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == releasedAtS);
+            segment = segment.toBuilder()
+                    .clearCreditPending()
+                    .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
+                    .build();
+            context.log().append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
+        }
+        Signal released = createSignal(Signal.Type.RELEASED, local)
+                .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
+                .build();
+        context.log().afterAppendedRecords(() -> sender.sendUpstream(local, released));
+    }
+
+    private ReleaseRecord createCreditRecord(LocalAttempt local, Segment segment) {
+        LedgerEntry credit =
+                Billing.createCredit(context.state().getHeader().getCreditCount() + 1, segment, context.getTimeMs());
+        context.log()
+                .getOpenEntry()
+                .afterCommit(() -> context.environment()
+                        .logEvent(
+                                "released",
+                                local.getReservationId(),
+                                "credit of " + credit.getAmountMicros() + " micros"));
+        return ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit).build();
+    }
+}

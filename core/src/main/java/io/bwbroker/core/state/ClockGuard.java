@@ -1,0 +1,111 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.StateHeader;
+
+/**
+ * Keeps wrong clocks from doing what cannot be undone. It compares the domain's time with the logged verified time plus
+ * the monotonic time since, and moves the verified time and the pruning horizon. See journal/wrong-clocks.md.
+ */
+public final class ClockGuard {
+    /** The difference up to which two times agree: those of two domains, or the domain's and the elapsed time. */
+    public static final long MAX_SKEW_S = 300;
+
+    /** The delay up to which a domain accepts its neighbour's time for an event, instead of its own. */
+    public static final long MAX_SIGNAL_DELAY_S = 60;
+
+    private static final long HORIZON_LAG_S = 86_400;
+    private static final long MIN_HORIZON_LAG_S = 3_600;
+    private static final long MAX_LARGE_RETRACTION_S = 30 * 86_400;
+
+    private final DomainState state;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
+    /** The verified Unix time minus the monotonic time. */
+    private long offsetMs;
+
+    private boolean neighbourAgreed;
+
+    public ClockGuard(
+            DomainState state,
+            LeaderLog log,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
+            BrokerOptions options) {
+        this.state = state;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
+        this.options = options;
+    }
+
+    /** Called once, when the state is bootstrapped. */
+    public void start() {
+        StateHeader header = state.getHeader();
+        long verifiedS = Math.max(
+                header.getVerifiedTimeS(), header.getHorizonS() == 0 ? 0 : header.getHorizonS() + HORIZON_LAG_S);
+        offsetMs = (verifiedS == 0 ? environment.getDomainTimeMs() : verifiedS * 1000) - scheduler.getNowMs();
+        boolean urgent = verifiedS == 0 || isHorizonInTheWay(environment.getDomainTimeMs() / 1000);
+        scheduler.schedule(urgent ? 0 : options.horizonIntervalMs(), this::updateLoggedTimes);
+    }
+
+    /** Records a commit across a border, for which both domains' times had to agree. */
+    public void recordAgreement() {
+        neighbourAgreed = true;
+    }
+
+    /** Returns the time before which load is past. Only a majority of the clocks may declare that. */
+    public long getPastEndS() {
+        long timeS = environment.getMajorityTimeMs().orElse(0) / 1000;
+        long verifiedS = getVerifiedMs() / 1000;
+        return timeS - verifiedS <= MAX_SKEW_S ? timeS : verifiedS;
+    }
+
+    /** Returns {@code claimedS} if it may be the present, by the clocks or by elapsed time, and else the domain's time. */
+    public long boundEventTimeS(long claimedS) {
+        long timeS = environment.getDomainTimeMs() / 1000;
+        long verifiedS = getVerifiedMs() / 1000;
+        long otherS = Math.abs(timeS - verifiedS) <= MAX_SKEW_S ? timeS : verifiedS;
+        boolean plausible = claimedS >= Math.min(timeS, otherS) - MAX_SIGNAL_DELAY_S
+                && claimedS <= Math.max(timeS, otherS) + MAX_SIGNAL_DELAY_S;
+        return plausible ? claimedS : timeS;
+    }
+
+    private long getVerifiedMs() {
+        return offsetMs + scheduler.getNowMs();
+    }
+
+    private void updateLoggedTimes() {
+        environment.getMajorityTimeMs().ifPresent(timeMs -> {
+            long leadMs = timeMs - getVerifiedMs();
+            if (Math.abs(leadMs) <= MAX_SKEW_S * 1000) {
+                offsetMs += leadMs;
+            } else {
+                // Downtime looks like a step of the clocks, so it is made up only while a neighbour shares their time.
+                offsetMs += neighbourAgreed ? Math.clamp(leadMs, 0, options.horizonIntervalMs()) : 0;
+                environment.logEvent(
+                        "clock_unverified", "", "the clocks differ from elapsed time by " + leadMs + " ms");
+            }
+            neighbourAgreed = false;
+            long verifiedS = getVerifiedMs() / 1000;
+            log.append(LogRecord.newBuilder().setVerifiedTimeS(verifiedS));
+            long horizonS = Math.max(0, Math.min(timeMs / 1000, verifiedS) - HORIZON_LAG_S);
+            if (horizonS > state.getHeader().getHorizonS() || isHorizonInTheWay(timeMs / 1000)) {
+                log.append(LogRecord.newBuilder().setHorizonS(horizonS));
+            }
+        });
+        scheduler.schedule(options.horizonIntervalMs(), this::updateLoggedTimes);
+    }
+
+    /** A retraction reloads allocations, so clocks that are years behind must not bring back more than the heap holds. */
+    private boolean isHorizonInTheWay(long timeS) {
+        StateHeader header = state.getHeader();
+        long retractionS = header.getHorizonS() - (timeS - MIN_HORIZON_LAG_S);
+        return retractionS > 0
+                && (retractionS <= MAX_LARGE_RETRACTION_S || header.getChargeCount() <= options.maxLiveReservations());
+    }
+}

@@ -1,0 +1,61 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A domain takes 8 live reservations: 4 of one neighbour, and 2 of one customer. */
+class LiveLimitTest {
+    private final Scenario scenario = new Scenario(
+            FederationSpec.createChain(6, 3, Scenario.CAPACITY_MBPS),
+            BrokerOptions.DEFAULT.withMaxLiveReservations(8),
+            Set.of());
+    private int requestCount;
+
+    @Test
+    void customerLimitSurvivesRestartAndEndsWithReleaseOrTime() {
+        assertThat(List.of(findRefusingRule("d0", "d1"), findRefusingRule("d0", "d1")))
+                .containsOnly("");
+        scenario.crashLeader("d0");
+        assertThat(findRefusingRule("d0", "d1")).isEqualTo("max_live_reservations_per_customer");
+
+        scenario.release("r0");
+        assertThat(List.of(findRefusingRule("d0", "d1"), findRefusingRule("d0", "d1")))
+                .containsExactly("", "max_live_reservations_per_customer");
+
+        scenario.runForMs(2 * 86_400_000);
+        scenario.release("r1");
+        assertThat(List.of(findRefusingRule("d0", "d1"), findRefusingRule("d0", "d1"), findRefusingRule("d0", "d1")))
+                .containsExactly("", "", "max_live_reservations_per_customer");
+    }
+
+    @Test
+    void neighboursShareTheDomain() {
+        for (String originId : List.of("d0", "d0", "d1", "d1")) {
+            assertThat(findRefusingRule(originId, "d3")).isEmpty();
+        }
+        assertThat(findRefusingRule("d2", "d3")).isEqualTo("max_live_reservations_per_neighbour");
+
+        for (String originId : List.of("d4", "d4", "d5", "d5")) {
+            assertThat(findRefusingRule(originId, "d3")).isEmpty();
+        }
+        assertThat(findRefusingRule("d3", "d3")).isEqualTo("max_live_reservations");
+    }
+
+    /** Returns the empty string for a confirmed request. */
+    private String findRefusingRule(String originId, String lastId) {
+        Call<Reservation> call = scenario.client.reserve(
+                scenario.getLeader(originId), "r" + requestCount++, Scenario.createRequest(originId, lastId, 1));
+        scenario.settle();
+        String rule = call.getValue().getRefusal().getRule();
+        assertThat(call.getValue().getPhase()).isEqualTo(rule.isEmpty() ? Phase.CONFIRMED : Phase.REFUSED);
+        return rule;
+    }
+}
