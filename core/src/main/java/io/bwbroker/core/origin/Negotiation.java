@@ -116,7 +116,10 @@ abstract class Negotiation extends Operation {
             refuse(
                     unreachable != null
                             ? unreachable
-                            : createRefusal(Refusal.Reason.TIMEOUT, "no route was settled within " + ageMs + " ms"),
+                            : createRefusal(
+                                    Refusal.Reason.TIMEOUT,
+                                    "no route was settled within " + ageMs + " ms, after " + search.getRefusalCount()
+                                            + " refusals"),
                     true);
         } else if (pendingPrimary != null && ageMs >= deadlineMs / 2) {
             // A backup that cannot be checked in time must not cost the primary.

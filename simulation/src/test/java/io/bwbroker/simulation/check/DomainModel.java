@@ -14,6 +14,7 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Pricing;
+import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
@@ -106,8 +107,13 @@ public final class DomainModel {
 
         Pricing pricing = config.getTerms().getPricing();
         long durationS = allocation.getEndS() - allocation.getStartS();
+        long rateMicros = pricing.getRatesList().stream()
+                .filter(rate -> rate.getNeighbour().equals(hold.getUpstreamDomain()))
+                .mapToLong(Rate::getMicrosPerGbpsHour)
+                .findFirst()
+                .orElse(pricing.getMicrosPerGbpsHour());
         long expectedMicros = pricing.getSetupFeeMicros()
-                + BigInteger.valueOf(pricing.getMicrosPerGbpsHour())
+                + BigInteger.valueOf(rateMicros)
                         .multiply(BigInteger.valueOf(allocation.getMbps()))
                         .multiply(BigInteger.valueOf(durationS))
                         .add(BigInteger.valueOf(3_599_999))
