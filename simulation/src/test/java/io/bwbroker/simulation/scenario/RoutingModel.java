@@ -70,7 +70,7 @@ final class RoutingModel {
         for (String domainId : spec.listDomainIds()) {
             for (String neighbourId : spec.getNeighbours(domainId)) {
                 if (random.nextDouble() < neighbourShare) {
-                    long priceMicros = 1 + random.nextInt(100);
+                    long priceMicros = 1L + random.nextInt(100);
                     neighbourPricesMicros.put(List.of(domainId, neighbourId), priceMicros);
                     spec.editTerms(domainId)
                             .getPricingBuilder()
