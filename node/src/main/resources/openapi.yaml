@@ -546,6 +546,9 @@ paths:
       operationId: putDescriptor
       tags: [operator]
       summary: Import or replace another domain's descriptor
+      description: >-
+        The body may have 3 MiB. 409 if its serial is below that of the imported descriptor, or equals it while the
+        descriptor adds a CA.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
@@ -968,7 +971,7 @@ components:
         seq: {type: integer, format: int64}
         actor: {type: string, description: "The ID of the operator's token."}
         time: {$ref: "#/components/schemas/Time"}
-        change: {type: object, description: "One field, such as set_capacity or set_terms, with the new value."}
+        change: {type: object, description: "A field such as set_capacity or set_terms, with the new value."}
     Neighbour:
       type: object
       additionalProperties: false
@@ -1060,6 +1063,7 @@ components:
     Terms:
       type: object
       additionalProperties: false
+      required: [pricing]
       properties:
         pricing: {$ref: "#/components/schemas/Pricing"}
         admission: {$ref: "#/components/schemas/Admission"}
@@ -1070,6 +1074,7 @@ components:
     Pricing:
       type: object
       additionalProperties: false
+      required: [setup_fee_micros, micros_per_gbps_hour]
       properties:
         setup_fee_micros: {type: integer, format: int64}
         micros_per_gbps_hour: {type: integer, format: int64}
@@ -1081,6 +1086,7 @@ components:
     Rate:
       type: object
       additionalProperties: false
+      required: [micros_per_gbps_hour]
       properties:
         neighbour: {type: string, description: "The paying upstream domain. Empty matches all."}
         from: {type: string, description: "HH:MM."}
@@ -1103,10 +1109,11 @@ components:
       required: [name, expression]
       properties:
         name: {type: string}
-        expression: {type: string, description: "CEL. A request is refused unless it is true."}
+        expression: {type: string, description: "CEL. A request is refused unless it is true. All rules share a cost limit."}
     RefundTier:
       type: object
       additionalProperties: false
+      required: [refund_percent]
       properties:
         min_notice_s: {type: integer, format: int64}
         refund_percent: {type: integer, format: int64}
@@ -1116,6 +1123,7 @@ components:
       required: [format_version, id, currency, nodes, ca_certificates]
       properties:
         format_version: {type: integer, format: int64}
+        serial: {type: integer, format: int64, description: "Grows with every change. Absent counts as 0."}
         id: {type: string}
         currency: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeAddress"}}

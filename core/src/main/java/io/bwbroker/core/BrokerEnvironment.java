@@ -1,5 +1,6 @@
 package io.bwbroker.core;
 
+import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import java.util.OptionalLong;
@@ -33,6 +34,14 @@ public interface BrokerEnvironment {
 
     /** Reports a committed configuration, on every node: after a restore and after each change. */
     void onConfigCommitted(DomainConfig config);
+
+    /**
+     * Returns whether the rules of {@code admission} can be used now, and otherwise has them compiled on another thread.
+     * An environment without threads returns true, and the first request compiles them.
+     */
+    default boolean prepareRules(Admission admission) {
+        return true;
+    }
 
     /** Reports something that an operator may want in the log, such as a refusal or a stalled hold. */
     void logEvent(String event, String reservationId, String detail);

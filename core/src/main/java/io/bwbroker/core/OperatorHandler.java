@@ -1,7 +1,6 @@
 package io.bwbroker.core;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.state.LeaderContext;
@@ -18,9 +17,8 @@ import java.util.Locale;
 record OperatorHandler(LeaderContext context) {
 
     void changeConfig(String actor, ConfigChange change, Call<DomainConfig> call) {
-        DomainConfig changed =
-                ConfigEditor.applyChange(context.domainId(), context.getConfig().getMessage(), change);
-        ConfigValidator.validate(context.domainId(), changed);
+        DomainConfig changed = ConfigValidator.validateChange(
+                context.domainId(), context.getConfig().getMessage(), change);
         if (change.hasSetCapacity()) {
             checkLoad(change.getSetCapacity().getId(), change.getSetCapacity().getCapacityMbps(), 0, Long.MAX_VALUE);
         } else if (change.hasPutMaintenanceWindow()) {

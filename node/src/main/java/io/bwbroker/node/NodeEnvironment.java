@@ -1,10 +1,11 @@
 package io.bwbroker.node;
 
 import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.peer.PeerNetwork;
 import io.bwbroker.node.replication.Replica;
+import io.bwbroker.proto.Admission;
+import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import io.netty.channel.EventLoop;
@@ -21,17 +22,18 @@ final class NodeEnvironment implements BrokerEnvironment {
     private final PeerNetwork peers;
     private final FaultInjection faults;
     private final EventLoop eventLoop;
-    private final Executor worker;
+    private final RuleCompiler ruleCompiler;
     private final EventLog eventLog;
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
+    private Directory directory = Directory.getDefaultInstance();
     private @Nullable Replica replica;
 
     NodeEnvironment(PeerNetwork peers, FaultInjection faults, EventLoop eventLoop, Executor worker) {
         this.peers = peers;
         this.faults = faults;
         this.eventLoop = eventLoop;
-        this.worker = worker;
+        this.ruleCompiler = new RuleCompiler(worker);
         this.eventLog = new EventLog(worker, this::getMonotonicMs);
     }
 
@@ -80,11 +82,17 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public void onConfigCommitted(DomainConfig config) {
-        peers.setDirectory(config.getDirectory());
-        if (config.getTerms().getAdmission().getRulesCount() > 0) {
-            // Compiles the rules now, so that this node does not stall on them when it becomes the leader.
-            worker.execute(() -> ConfigValidator.validateTerms(config.getTerms()));
+        if (!config.getDirectory().equals(directory)) {
+            directory = config.getDirectory();
+            peers.setDirectory(directory);
         }
+        // A follower also compiles the rules, so that requests do not wait for them when it becomes the leader.
+        prepareRules(config.getTerms().getAdmission());
+    }
+
+    @Override
+    public boolean prepareRules(Admission admission) {
+        return ruleCompiler.prepareRules(admission);
     }
 
     @Override

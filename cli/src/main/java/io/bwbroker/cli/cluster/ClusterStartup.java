@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One attempt to start the nodes that are down and to wait until the federation serves. */
 final class ClusterStartup {
@@ -22,10 +23,12 @@ final class ClusterStartup {
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(2);
 
     private static final long POLL_INTERVAL_MS = 200;
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
 
     private final LocalCluster cluster;
     private final List<Node> nodes;
     private final Map<String, StartedNode> startedNodes = new LinkedHashMap<>();
+    private final Set<String> printedMessages = ConcurrentHashMap.newKeySet();
 
     /** @param nodes the nodes that must run on this machine */
     ClusterStartup(LocalCluster cluster, List<Node> nodes) {
@@ -69,6 +72,7 @@ final class ClusterStartup {
         List<DomainProbe> pendingProbes = new ArrayList<>(cluster.listProbes());
         String problem = "";
         startDownNodes();
+        long progressNanos = System.nanoTime();
         while (System.nanoTime() - deadlineNanos < 0) {
             List<DomainProbe> probes = List.copyOf(pendingProbes);
             List<Optional<String>> problems = Parallel.mapAll(probes, probe -> findProblem(probe, options));
@@ -88,6 +92,10 @@ final class ClusterStartup {
             } else if (pendingProbes.isEmpty()) {
                 return Optional.empty();
             }
+            if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL.toNanos()) {
+                progressNanos = System.nanoTime();
+                printOnce("Still waiting: " + problem);
+            }
             Thread.sleep(POLL_INTERVAL_MS);
         }
         return Optional.of(problem);
@@ -97,13 +105,36 @@ final class ClusterStartup {
             throws InterruptedException {
         Set<String> startedNodeIds = startedNodes.keySet();
         if (options.awaitsFederation()) {
-            return probe.findProblem(startedNodeIds, cluster::hasDomain);
+            return probe.findProblem(
+                    startedNodeIds,
+                    neighbourId -> expectsSession(probe.getDomain().id(), neighbourId));
         }
         return probe.getDomain().nodes().stream()
                 .filter(node -> startedNodeIds.contains(node.id())
                         && probe.fetchStatus(node).isEmpty())
                 .findFirst()
                 .map(node -> "node " + node.id() + " does not answer");
+    }
+
+    /** A neighbour that does not know the link opens no session, however long this command waits. */
+    private boolean expectsSession(String domainId, String neighbourId) {
+        if (!cluster.hasDomain(neighbourId)) {
+            return false;
+        }
+        if (cluster.listProbes().stream()
+                .noneMatch(probe -> probe.getDomain().id().equals(neighbourId) && probe.lacksNeighbour(domainId))) {
+            return true;
+        }
+        printOnce("warning: domain " + neighbourId + " has not imported the link to " + domainId
+                + ", so it carries nothing; give the output of `carrier descriptor --domain " + domainId
+                + "` to `carrier import --domain " + neighbourId + "`");
+        return false;
+    }
+
+    private void printOnce(String message) {
+        if (printedMessages.add(message)) {
+            System.err.println(message);
+        }
     }
 
     private List<Node> listDownNodes() {

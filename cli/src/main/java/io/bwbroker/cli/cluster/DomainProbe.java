@@ -88,7 +88,7 @@ final class DomainProbe implements AutoCloseable {
             return Optional.of("domain " + domain.id() + " has no ready leader");
         }
         try {
-            List<String> disconnected = client.list("/v1/domain/neighbours", Session.class).stream()
+            List<String> disconnected = listSessions().stream()
                     .filter(session -> !session.connected())
                     .map(Session::domain)
                     .filter(isRequiredNeighbour)
@@ -99,6 +99,19 @@ final class DomainProbe implements AutoCloseable {
         } catch (BrokerException failure) {
             return Optional.of(String.valueOf(failure.getMessage()));
         }
+    }
+
+    /** Returns true if the domain answers, and its directory has no link between it and {@code neighbourId}. */
+    boolean lacksNeighbour(String neighbourId) {
+        try {
+            return listSessions().stream().map(Session::domain).noneMatch(neighbourId::equals);
+        } catch (BrokerException failure) {
+            return false;
+        }
+    }
+
+    private List<Session> listSessions() {
+        return client.list("/v1/domain/neighbours", Session.class);
     }
 
     @Override

@@ -104,26 +104,12 @@ public final class FederationParser {
         Terms.Builder builder = Terms.newBuilder();
         ProtoJson.mergeMessage(entry, builder);
         Terms terms = builder.build();
-
-        // Protobuf would read an absent price as 0.
-        JsonReader pricing = entry.getField("pricing");
-        requirePrice(pricing.getField("setup_fee_micros"));
-        requirePrice(pricing.getField("micros_per_gbps_hour"));
-        if (terms.getPricing().getRatesCount() > 0) {
-            pricing.getField("rates")
-                    .getElements()
-                    .forEach(rate -> requirePrice(rate.getField("micros_per_gbps_hour")));
-        }
         try {
             ConfigValidator.validateTerms(terms);
         } catch (InvalidInputException failure) {
             throw entry.createError(String.valueOf(failure.getMessage()));
         }
         return terms;
-    }
-
-    private static void requirePrice(JsonReader price) {
-        price.getLong(0, Limits.MAX_PRICE_MICROS);
     }
 
     private Federation.Link parseLink(JsonReader entry) {

@@ -5,7 +5,6 @@ import io.bwbroker.core.calendar.LinkCalendar;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.routing.Topology;
 import io.bwbroker.proto.Admission;
-import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
@@ -33,6 +32,7 @@ public final class AdmissionControl {
 
     private final Terms terms;
     private final Tariff tariff;
+    private final RuleSet rules;
     private final Set<String> deniedCustomers;
     private final Set<String> deniedOrigins;
     /** The upstream neighbours that have rates of their own. */
@@ -44,6 +44,7 @@ public final class AdmissionControl {
     public AdmissionControl(Terms terms, Topology topology, Function<String, LinkCalendar> calendars) {
         this.terms = terms;
         this.tariff = Tariff.parse(terms.getPricing());
+        this.rules = RuleSet.compile(terms.getAdmission());
         this.deniedCustomers = Set.copyOf(terms.getAdmission().getDeniedCustomersList());
         this.deniedOrigins = Set.copyOf(terms.getAdmission().getDeniedOriginsList());
         this.ratedNeighbours = terms.getPricing().getRatesList().stream()
@@ -151,15 +152,11 @@ public final class AdmissionControl {
         if (attempt.getStartS() < horizonS) {
             return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");
         }
-        for (AdmissionRule rule : admission.getRulesList()) {
-            CelRule compiled = CelRule.compile(rule);
-            String objection = compiled.findObjection(local);
-            if (objection != null) {
-                return refuseByRule(local, rule.getName(), objection)
-                        .setScope(RefusalScopes.fromVariables(compiled.getVariables()));
-            }
-        }
-        return null;
+        RuleSet.Violation violation = rules.findViolation(local);
+        return violation == null
+                ? null
+                : refuseByRule(local, violation.rule(), violation.detail())
+                        .setScope(RefusalScopes.fromVariables(violation.variables()));
     }
 
     private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation) {
@@ -210,8 +207,8 @@ public final class AdmissionControl {
                 .toList();
     }
 
-    public static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String objection) {
-        return local.createRefusal(Refusal.Reason.POLICY, "the rule " + rule + " " + objection)
+    public static Refusal.Builder refuseByRule(LocalAttempt local, String rule, String violation) {
+        return local.createRefusal(Refusal.Reason.POLICY, "the rule " + rule + " " + violation)
                 .setRule(rule);
     }
 }

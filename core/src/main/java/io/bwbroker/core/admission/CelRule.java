@@ -1,7 +1,5 @@
 package io.bwbroker.core.admission;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
@@ -16,7 +14,6 @@ import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
-import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Attempt;
 import java.time.Instant;
@@ -26,9 +23,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A compiled admission rule. Only this class refers to CEL, so a domain without rules never loads that library. */
-public final class CelRule {
-    private static final Map<String, CelType> VARIABLE_TYPES = Map.ofEntries(
+/** A compiled admission rule. A domain without rules never loads this class, or CEL. */
+final class CelRule {
+    static final Map<String, CelType> VARIABLE_TYPES = Map.ofEntries(
             Map.entry("mbps", SimpleType.INT),
             Map.entry("duration_s", SimpleType.INT),
             Map.entry("start", SimpleType.TIMESTAMP),
@@ -53,45 +50,68 @@ public final class CelRule {
                     .toList())
             .setResultType(SimpleType.BOOL)
             .build();
-    /** Lets any thread compile a rule before the state thread needs it. */
-    private static final Cache<AdmissionRule, CelRule> COMPILED_RULES =
-            CacheBuilder.newBuilder().maximumSize(256).build();
 
+    /** A rule before type checking, which is only safe once its cost is known to be small. */
+    record Parsed(String name, CelAbstractSyntaxTree ast) {
+        double estimateCost(int domainCount, double limit) {
+            return CelCost.estimateCost(ast.getExpr(), domainCount, limit);
+        }
+
+        /** Throws {@link IllegalArgumentException} unless the expression is well typed and boolean. */
+        CelRule compile() {
+            try {
+                return new CelRule(this, CEL.check(ast).getAst());
+            } catch (CelException e) {
+                throw new IllegalArgumentException(e.getMessage(), e);
+            }
+        }
+    }
+
+    private final Parsed source;
     private final CelRuntime.Program program;
-
     private final Set<String> variables;
 
-    private CelRule(CelAbstractSyntaxTree ast) throws CelException {
+    private CelRule(Parsed source, CelAbstractSyntaxTree ast) throws CelException {
+        this.source = source;
         this.program = CEL.createProgram(ast);
         this.variables = CelNavigableAst.fromAst(ast)
                 .getRoot()
                 .allNodes()
                 .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.IDENT)
-                .map(node -> node.expr().ident().name())
+                .map(node -> node.expr().ident().name().replaceFirst("^\\.", ""))
                 .filter(VARIABLE_TYPES::containsKey)
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    /** Throws {@link InvalidInputException} unless the expression is well typed and boolean. */
-    public static CelRule compile(AdmissionRule rule) {
-        return COMPILED_RULES.asMap().computeIfAbsent(rule, _ -> {
-            try {
-                return new CelRule(CEL.compile(rule.getExpression()).getAst());
-            } catch (CelException e) {
-                throw new InvalidInputException(
-                        "admission.rules", "rule " + rule.getName() + " is invalid: " + e.getMessage());
-            }
-        });
+    /** Throws {@link IllegalArgumentException} for a syntax error. */
+    static Parsed parse(AdmissionRule rule) {
+        try {
+            return new Parsed(rule.getName(), CEL.parse(rule.getExpression()).getAst());
+        } catch (CelException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+    }
+
+    String getName() {
+        return source.name;
+    }
+
+    double estimateCost(int domainCount, double limit) {
+        return source.estimateCost(domainCount, limit);
+    }
+
+    boolean readsPath() {
+        return variables.contains("domains") || variables.contains("links");
     }
 
     /** Returns the names of the request variables that the expression references. Its result depends on no other. */
-    public Set<String> getVariables() {
+    Set<String> getVariables() {
         return variables;
     }
 
     /** Returns why the rule refuses, or null if it admits. A rule that cannot be evaluated refuses. */
     @Nullable
-    String findObjection(LocalAttempt local) {
+    String findViolation(LocalAttempt local) {
         Attempt attempt = local.attempt();
         try {
             Object result = program.eval(Map.ofEntries(

@@ -12,7 +12,11 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Computes a domain's usage price from its base rate and its per-neighbour and time-of-day rates. */
 public final class Tariff {
@@ -27,9 +31,51 @@ public final class Tariff {
         }
     }
 
+    /** One payer's rates over a local day. Period {@code i} starts at {@code startsS[i]}; the last start is midnight. */
+    private static final class DailyProfile {
+        private final int[] startsS;
+        private final long[] periodRates;
+        /** The sum of rate times seconds before each start. */
+        private final BigInteger[] prefixSums;
+
+        DailyProfile(long baseRate, List<DailyRate> rates) {
+            startsS = IntStream.concat(
+                            IntStream.of(0, SECONDS_PER_DAY),
+                            rates.stream().flatMapToInt(rate -> IntStream.of(rate.fromS, rate.toS)))
+                    .distinct()
+                    .sorted()
+                    .toArray();
+            periodRates = new long[startsS.length - 1];
+            prefixSums = new BigInteger[startsS.length];
+            prefixSums[0] = BigInteger.ZERO;
+            for (int i = 0; i < periodRates.length; i++) {
+                int startS = startsS[i];
+                periodRates[i] = rates.stream()
+                        .filter(rate -> rate.coversSecond(startS))
+                        .map(DailyRate::microsPerGbpsHour)
+                        .findFirst()
+                        .orElse(baseRate);
+                prefixSums[i + 1] = prefixSums[i].add(multiply(periodRates[i], startsS[i + 1] - startS));
+            }
+        }
+
+        /** Sums rate times seconds from the local epoch until {@code localTimeS}. */
+        BigInteger sumUntil(long localTimeS) {
+            int secondOfDay = Math.floorMod(localTimeS, SECONDS_PER_DAY);
+            int position = Arrays.binarySearch(startsS, secondOfDay);
+            int index = position >= 0 ? position : -position - 2;
+            return prefixSums[periodRates.length]
+                    .multiply(BigInteger.valueOf(Math.floorDiv(localTimeS, SECONDS_PER_DAY)))
+                    .add(prefixSums[index])
+                    .add(multiply(periodRates[index], secondOfDay - startsS[index]));
+        }
+    }
+
     private final long baseRate;
     private final List<DailyRate> rates;
     private final ZoneRules zone;
+    /** By upstream neighbour, built on first use. */
+    private final Map<String, DailyProfile> profiles = new HashMap<>();
 
     private Tariff(long baseRate, List<DailyRate> rates, ZoneRules zone) {
         this.baseRate = baseRate;
@@ -67,31 +113,27 @@ public final class Tariff {
                 .divide(PRICE_DIVISOR);
     }
 
-    /** Sums rate times seconds over the periods between rate boundaries and changes of the zone's offset. */
+    /** Takes one step for each change of the zone's offset, whatever the number of days and rates. */
     private BigInteger sumRateSeconds(String upstreamDomain, long startS, long endS) {
-        List<DailyRate> payerRates = rates.stream()
-                .filter(rate -> rate.neighbour.isEmpty() || rate.neighbour.equals(upstreamDomain))
-                .toList();
+        DailyProfile profile = profiles.computeIfAbsent(upstreamDomain, this::createProfile);
         BigInteger sum = BigInteger.ZERO;
         for (long timeS = startS; timeS < endS; ) {
             Instant time = Instant.ofEpochSecond(timeS);
-            int secondOfDay = Math.floorMod(timeS + zone.getOffset(time).getTotalSeconds(), SECONDS_PER_DAY);
+            int offsetS = zone.getOffset(time).getTotalSeconds();
             ZoneOffsetTransition transition = zone.nextTransition(time);
-            long periodS = (transition == null ? endS : Math.min(endS, transition.toEpochSecond())) - timeS;
-            long periodRate = baseRate;
-            for (DailyRate rate : payerRates) {
-                boolean covered = rate.coversSecond(secondOfDay);
-                int boundaryS = covered ? rate.toS : rate.fromS;
-                periodS = Math.min(periodS, Math.floorMod(boundaryS - secondOfDay - 1, SECONDS_PER_DAY) + 1L);
-                if (covered) {
-                    periodRate = rate.microsPerGbpsHour;
-                    break;
-                }
-            }
-            sum = sum.add(multiply(periodRate, periodS));
-            timeS += periodS;
+            long untilS = transition == null ? endS : Math.min(endS, transition.toEpochSecond());
+            sum = sum.add(profile.sumUntil(untilS + offsetS)).subtract(profile.sumUntil(timeS + offsetS));
+            timeS = untilS;
         }
         return sum;
+    }
+
+    private DailyProfile createProfile(String upstreamDomain) {
+        return new DailyProfile(
+                baseRate,
+                rates.stream()
+                        .filter(rate -> rate.neighbour.isEmpty() || rate.neighbour.equals(upstreamDomain))
+                        .toList());
     }
 
     private static BigInteger multiply(long left, long right) {

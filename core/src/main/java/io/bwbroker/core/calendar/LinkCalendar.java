@@ -2,6 +2,7 @@ package io.bwbroker.core.calendar;
 
 import io.bwbroker.proto.MaintenanceWindow;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The capacity and the load of one link. */
 public final class LinkCalendar {
@@ -9,10 +10,15 @@ public final class LinkCalendar {
     private final Calendar total = new Calendar();
     private long capacityMbps;
     private List<MaintenanceWindow> maintenanceWindows = List.of();
+    /** Derived from {@code maintenanceWindows} on first use, so that a run of changes builds it once. */
+    private @Nullable MaintenanceSchedule schedule;
 
     public void setCapacity(long newCapacityMbps, List<MaintenanceWindow> newMaintenanceWindows) {
         capacityMbps = newCapacityMbps;
-        maintenanceWindows = newMaintenanceWindows;
+        if (!maintenanceWindows.equals(newMaintenanceWindows)) {
+            maintenanceWindows = newMaintenanceWindows;
+            schedule = null;
+        }
     }
 
     public long getCapacityMbps() {
@@ -46,14 +52,12 @@ public final class LinkCalendar {
 
     private long getRemainingMbps(Calendar load, long startS, long endS) {
         long remainingMbps = capacityMbps - load.getPeak(startS, endS);
-        for (MaintenanceWindow window : maintenanceWindows) {
-            long overlapStartS = Math.max(startS, window.getStartS());
-            long overlapEndS = Math.min(endS, window.getEndS());
-            if (overlapStartS < overlapEndS) {
-                remainingMbps =
-                        Math.min(remainingMbps, window.getCapacityMbps() - load.getPeak(overlapStartS, overlapEndS));
-            }
+        if (maintenanceWindows.isEmpty()) {
+            return remainingMbps;
         }
-        return remainingMbps;
+        if (schedule == null) {
+            schedule = new MaintenanceSchedule(maintenanceWindows);
+        }
+        return Math.min(remainingMbps, schedule.getRemainingMbps(load, startS, endS));
     }
 }

@@ -1,5 +1,6 @@
 package io.bwbroker.core.config;
 
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.Reply;
 import io.bwbroker.proto.AddLink;
@@ -19,7 +20,10 @@ import java.util.function.Function;
 public final class ConfigEditor {
     private ConfigEditor() {}
 
-    /** Throws {@link InvalidInputException} if the change does not apply. The result is not validated. */
+    /**
+     * Throws {@link InvalidInputException} if the change does not apply. The result is not validated. It shares the terms
+     * and the directory with {@code config} unless they are edited, so what is derived from them can be kept.
+     */
     public static DomainConfig applyChange(String domainId, DomainConfig config, ConfigChange change) {
         DomainConfig.Builder result = config.toBuilder();
         Directory.Builder directory = config.getDirectory().toBuilder();
@@ -68,12 +72,12 @@ public final class ConfigEditor {
                 if (change.getPutDescriptor().getId().equals(domainId)) {
                     throw new InvalidInputException("id", "a domain cannot import a descriptor of itself");
                 }
-                directory
+                result.setDirectory(directory
                         .clearDomains()
                         .addAllDomains(putElement(
                                 config.getDirectory().getDomainsList(),
                                 DomainDescriptor::getId,
-                                change.getPutDescriptor()));
+                                change.getPutDescriptor())));
             }
             case ADD_LINK -> {
                 AddLink addition = change.getAddLink();
@@ -106,10 +110,27 @@ public final class ConfigEditor {
                         .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
             case CHANGE_NOT_SET -> throw new InvalidInputException("change", "is missing");
         }
-        return result.setDirectory(directory.setDomains(ownIndex, own)).build();
+        if (editsOwnDescriptor(change)) {
+            if (change.hasDescriptorSerial()) {
+                own.setSerial(Math.max(own.getSerial() + 1, change.getDescriptorSerial()));
+            }
+            result.setDirectory(directory.setDomains(ownIndex, own));
+        }
+        return result.build();
     }
 
-    static int findOwnDescriptorIndex(String domainId, Directory directory) {
+    public static DomainDescriptor getOwnDescriptor(String domainId, Directory directory) {
+        return directory.getDomains(findOwnDescriptorIndex(domainId, directory));
+    }
+
+    static boolean editsOwnDescriptor(ConfigChange change) {
+        return change.hasAddLink()
+                || change.hasAddSite()
+                || change.hasSetNodeAddress()
+                || change.hasSetCaCertificates();
+    }
+
+    private static int findOwnDescriptorIndex(String domainId, Directory directory) {
         int index = findIndex(directory.getDomainsList(), DomainDescriptor::getId, domainId);
         if (index < 0) {
             throw new InvalidInputException("directory", "has no descriptor of the domain " + domainId);
@@ -153,6 +174,6 @@ public final class ConfigEditor {
     }
 
     private static <T> int findIndex(List<T> elements, Function<T, String> getId, String id) {
-        return elements.stream().map(getId).toList().indexOf(id);
+        return Iterables.indexOf(elements, element -> getId.apply(element).equals(id));
     }
 }

@@ -6,10 +6,11 @@ import static io.bwbroker.core.config.Identifiers.checkName;
 import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.Limits;
 import io.bwbroker.core.Reply;
-import io.bwbroker.core.admission.CelRule;
+import io.bwbroker.core.admission.RuleSet;
 import io.bwbroker.core.admission.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
+import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
@@ -28,7 +29,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Checks configuration. Each method throws {@link InvalidInputException} for the first problem that it finds. */
 public final class ConfigValidator {
@@ -42,19 +45,63 @@ public final class ConfigValidator {
 
     private ConfigValidator() {}
 
+    /** Checks a whole configuration, which may be stored already. It compiles no rule: an invalid one only refuses. */
     public static void validate(String domainId, DomainConfig config) {
-        checkRange("configuration size in bytes", config.getSerializedSize(), 0, Limits.MAX_CONFIG_BYTES);
-        validateTerms(config.getTerms());
+        checkSize(config);
+        validateTermFields(config.getTerms());
         Set<String> ownLinkIds = listLinkIds(validateDirectory(domainId, config.getDirectory()));
         validateCapacities(config, ownLinkIds);
         validateCredentials(config.getCredentialsList());
     }
 
-    /** Also compiles the admission rules and caches the result. The first compilation in a process is slow. */
+    /** Returns the result of a new {@code change} of the valid {@code config}. It checks only what has changed. */
+    public static DomainConfig validateChange(String domainId, DomainConfig config, ConfigChange change) {
+        DomainConfig changed = ConfigEditor.applyChange(domainId, config, change);
+        checkSize(changed);
+        DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, changed.getDirectory());
+        switch (change.getChangeCase()) {
+            case SET_TERMS -> validateTerms(change.getSetTerms());
+            case SET_CAPACITY -> checkCapacity(change.getSetCapacity().getCapacityMbps());
+            case PUT_MAINTENANCE_WINDOW ->
+                validateWindow(
+                        change.getPutMaintenanceWindow(),
+                        linkId -> config.getCapacitiesList().stream()
+                                .anyMatch(capacity -> capacity.getId().equals(linkId)));
+            case ADD_CREDENTIAL -> {
+                String hash = change.getAddCredential().getTokenSha256();
+                validateCredential(
+                        change.getAddCredential(),
+                        config.getCredentialsList().stream()
+                                .noneMatch(other -> other.getTokenSha256().equals(hash)));
+            }
+            case PUT_DESCRIPTOR -> {
+                DomainDescriptor descriptor = change.getPutDescriptor();
+                validateDescriptor(descriptor);
+                checkCurrency(descriptor, own);
+                checkLinkIdsUnused(descriptor.getId(), listLinkIds(descriptor), config.getDirectory());
+                DescriptorSerials.checkNotOutdated(descriptor, config.getDirectory());
+            }
+            case ADD_LINK -> {
+                validateLink(domainId, change.getAddLink().getLink());
+                checkCapacity(change.getAddLink().getCapacityMbps());
+                checkLinkIdsUnused(
+                        domainId, Set.of(change.getAddLink().getLink().getId()), config.getDirectory());
+            }
+            case ADD_SITE -> {
+                checkName("sites", change.getAddSite().getId());
+                checkCapacity(change.getAddSite().getCapacityMbps());
+                checkLinkIdsUnused(domainId, Set.of(change.getAddSite().getId()), config.getDirectory());
+            }
+            case SET_NODE_ADDRESS, SET_CA_CERTIFICATES -> validateNodesAndAuthorities(own);
+            case REMOVE_MAINTENANCE_WINDOW, REVOKE_CREDENTIAL, CHANGE_NOT_SET -> {}
+        }
+        return changed;
+    }
+
+    /** Checks new terms. It compiles their rules, which is slow the first time for each {@code terms} object. */
     public static void validateTerms(Terms terms) {
-        validatePricing(terms.getPricing());
-        validateAdmission(terms.getAdmission());
-        validateRefundTiers(terms.getRefundTiersList());
+        validateTermFields(terms);
+        RuleSet.compile(terms.getAdmission()).checkValid();
     }
 
     public static void validateRefundTiers(List<RefundTier> tiers) {
@@ -74,6 +121,23 @@ public final class ConfigValidator {
                     "must be " + DESCRIPTOR_FORMAT_VERSION + ", but is " + descriptor.getFormatVersion());
         }
         checkName("id", descriptor.getId());
+        validateNodesAndAuthorities(descriptor);
+        descriptor.getLinksList().forEach(link -> validateLink(descriptor.getId(), link));
+        descriptor.getSitesList().forEach(site -> checkName("sites", site));
+        listLinkIds(descriptor);
+    }
+
+    private static void checkSize(DomainConfig config) {
+        checkRange("configuration size in bytes", config.getSerializedSize(), 0, Limits.MAX_CONFIG_BYTES);
+    }
+
+    private static void validateTermFields(Terms terms) {
+        validatePricing(terms.getPricing());
+        validateAdmission(terms.getAdmission());
+        validateRefundTiers(terms.getRefundTiersList());
+    }
+
+    private static void validateNodesAndAuthorities(DomainDescriptor descriptor) {
         checkRange("number of ca_certificates", descriptor.getCaCertificatesCount(), 1, 4);
         checkRange("number of nodes", descriptor.getNodesCount(), 1, MAX_NODES);
         Set<String> nodeIds = new HashSet<>();
@@ -86,42 +150,62 @@ public final class ConfigValidator {
             checkRange("nodes.api_port", node.getApiPort(), 1, 65_535);
             checkRange("nodes.peer_port", node.getPeerPort(), 1, 65_535);
         }
-        for (Link link : descriptor.getLinksList()) {
-            checkName("links.id", link.getId());
-            checkName("links.a", link.getA());
-            checkName("links.b", link.getB());
-            if (link.getA().equals(descriptor.getId()) == link.getB().equals(descriptor.getId())) {
-                throw new InvalidInputException(
-                        "links", "exactly one end of " + link.getId() + " must be its owner " + descriptor.getId());
-            }
+    }
+
+    private static void validateLink(String owner, Link link) {
+        checkName("links.id", link.getId());
+        checkName("links.a", link.getA());
+        checkName("links.b", link.getB());
+        if (link.getA().equals(owner) == link.getB().equals(owner)) {
+            throw new InvalidInputException(
+                    "links", "exactly one end of " + link.getId() + " must be its owner " + owner);
         }
-        descriptor.getSitesList().forEach(site -> checkName("sites", site));
-        listLinkIds(descriptor);
     }
 
     /** Returns the descriptor of {@code domainId}. */
     private static DomainDescriptor validateDirectory(String domainId, Directory directory) {
-        DomainDescriptor own = directory.getDomains(ConfigEditor.findOwnDescriptorIndex(domainId, directory));
+        DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, directory);
         Set<String> domainIds = new HashSet<>();
         Map<String, String> ownersByLinkId = new HashMap<>();
         for (DomainDescriptor descriptor : directory.getDomainsList()) {
             validateDescriptor(descriptor);
             checkUnique("directory.domains.id", descriptor.getId(), domainIds);
-            if (!descriptor.getCurrency().equals(own.getCurrency())) {
-                throw new InvalidInputException(
-                        "currency", "of " + descriptor.getId() + " differs from \"" + own.getCurrency() + "\"");
-            }
+            checkCurrency(descriptor, own);
             for (String linkId : listLinkIds(descriptor)) {
                 String otherOwner = ownersByLinkId.put(linkId, descriptor.getId());
                 if (otherOwner != null) {
-                    throw new InvalidInputException(
-                            Reply.Kind.CONFLICT,
-                            "id",
-                            "both " + otherOwner + " and " + descriptor.getId() + " have a link or site " + linkId);
+                    throw createOwnerConflict(otherOwner, descriptor.getId(), linkId);
                 }
             }
         }
         return own;
+    }
+
+    private static void checkCurrency(DomainDescriptor descriptor, DomainDescriptor own) {
+        if (!descriptor.getCurrency().equals(own.getCurrency())) {
+            throw new InvalidInputException(
+                    "currency", "of " + descriptor.getId() + " differs from \"" + own.getCurrency() + "\"");
+        }
+    }
+
+    private static void checkLinkIdsUnused(String owner, Set<String> linkIds, Directory directory) {
+        for (DomainDescriptor other : directory.getDomainsList()) {
+            if (!other.getId().equals(owner)) {
+                Stream.concat(other.getLinksList().stream().map(Link::getId), other.getSitesList().stream())
+                        .filter(linkIds::contains)
+                        .findFirst()
+                        .ifPresent(linkId -> {
+                            throw createOwnerConflict(other.getId(), owner, linkId);
+                        });
+            }
+        }
+    }
+
+    private static InvalidInputException createOwnerConflict(String firstOwner, String secondOwner, String linkId) {
+        return new InvalidInputException(
+                Reply.Kind.CONFLICT,
+                "id",
+                "both " + firstOwner + " and " + secondOwner + " have a link or site " + linkId);
     }
 
     private static Set<String> listLinkIds(DomainDescriptor descriptor) {
@@ -135,40 +219,52 @@ public final class ConfigValidator {
         Set<String> linkIds = new LinkedHashSet<>();
         for (LinkCapacity capacity : config.getCapacitiesList()) {
             checkUnique("capacities.id", capacity.getId(), linkIds);
-            checkRange("capacity_mbps", capacity.getCapacityMbps(), 0, Limits.MAX_MBPS);
+            checkCapacity(capacity.getCapacityMbps());
         }
         if (!linkIds.equals(ownLinkIds)) {
             throw new InvalidInputException("capacities", "cover " + linkIds + ", but the domain owns " + ownLinkIds);
         }
         Set<String> windowIds = new HashSet<>();
         for (MaintenanceWindow window : config.getMaintenanceWindowsList()) {
-            checkName("id", window.getId());
+            validateWindow(window, ownLinkIds::contains);
             checkUnique("maintenance_windows.id", window.getId(), windowIds);
-            checkName("link", window.getLink());
-            if (!ownLinkIds.contains(window.getLink())) {
-                throw new InvalidInputException("link", "this domain owns no link " + window.getLink());
-            }
-            checkRange("start", window.getStartS(), 0, Limits.MAX_TIME_S);
-            if (window.getEndS() <= window.getStartS() || window.getEndS() > Limits.MAX_TIME_S) {
-                throw new InvalidInputException("end", "must be after start");
-            }
-            checkRange("capacity_mbps", window.getCapacityMbps(), 0, Limits.MAX_MBPS);
         }
+    }
+
+    private static void validateWindow(MaintenanceWindow window, Predicate<String> isOwnLink) {
+        checkName("id", window.getId());
+        checkName("link", window.getLink());
+        if (!isOwnLink.test(window.getLink())) {
+            throw new InvalidInputException("link", "this domain owns no link " + window.getLink());
+        }
+        checkRange("start", window.getStartS(), 0, Limits.MAX_TIME_S);
+        if (window.getEndS() <= window.getStartS() || window.getEndS() > Limits.MAX_TIME_S) {
+            throw new InvalidInputException("end", "must be after start");
+        }
+        checkCapacity(window.getCapacityMbps());
+    }
+
+    private static void checkCapacity(long capacityMbps) {
+        checkRange("capacity_mbps", capacityMbps, 0, Limits.MAX_MBPS);
     }
 
     private static void validateCredentials(List<Credential> credentials) {
         Set<String> ids = new HashSet<>();
         Set<String> hashes = new HashSet<>();
         for (Credential credential : credentials) {
-            checkName("id", credential.getId());
             checkUnique("credentials.id", credential.getId(), ids);
-            if (!credential.getCustomer().isEmpty()) {
-                checkName("customer", credential.getCustomer());
-            }
-            if (!SHA_256.matcher(credential.getTokenSha256()).matches() || !hashes.add(credential.getTokenSha256())) {
-                throw new InvalidInputException(
-                        "token_sha256", "of " + credential.getId() + " is not a unique SHA-256 hash");
-            }
+            validateCredential(credential, hashes.add(credential.getTokenSha256()));
+        }
+    }
+
+    private static void validateCredential(Credential credential, boolean isHashUnique) {
+        checkName("id", credential.getId());
+        if (!credential.getCustomer().isEmpty()) {
+            checkName("customer", credential.getCustomer());
+        }
+        if (!SHA_256.matcher(credential.getTokenSha256()).matches() || !isHashUnique) {
+            throw new InvalidInputException(
+                    "token_sha256", "of " + credential.getId() + " is not a unique SHA-256 hash");
         }
     }
 
@@ -197,7 +293,6 @@ public final class ConfigValidator {
         for (AdmissionRule rule : admission.getRulesList()) {
             checkName("admission.rules.name", rule.getName());
             checkUnique("admission.rules.name", rule.getName(), names);
-            CelRule.compile(rule);
         }
     }
 

@@ -4,7 +4,8 @@ import io.bwbroker.core.InvalidInputException;
 
 /** The syntax of names and request IDs. */
 public final class Identifiers {
-    private static final int MAX_NAME_LENGTH = 64;
+    public static final int MAX_NAME_LENGTH = 64;
+
     private static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private Identifiers() {}

@@ -67,9 +67,15 @@ final class ContentionQueue {
         if (candidates.isEmpty() || !links.hasRoom(allocation, allocations)) {
             return List.of();
         }
-        int victimCount = 1;
-        while (!links.hasRoom(allocation, allocations.subList(0, victimCount))) {
-            victimCount++;
+        int insufficientCount = 0;
+        int victimCount = candidates.size();
+        while (victimCount - insufficientCount > 1) {
+            int count = (insufficientCount + victimCount) / 2;
+            if (links.hasRoom(allocation, allocations.subList(0, count))) {
+                victimCount = count;
+            } else {
+                insufficientCount = count;
+            }
         }
         return candidates.subList(0, victimCount);
     }

@@ -141,7 +141,7 @@ final class HoldHandler {
 
     /** Returns false, having done nothing, if only holds are in the way. */
     private boolean tryToDecide(LocalAttempt local) {
-        if (isOverloaded(context)) {
+        if (isOverloaded(context) || !context.areRulesReady()) {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return true;
         }

@@ -100,6 +100,10 @@ final class ProbeHandler {
 
     /** Returns null if the probe ends here, having answered it. */
     private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
+        if (!context.areRulesReady()) {
+            sender.sendUpstream(local, Signal.Type.OVERLOADED);
+            return null;
+        }
         switch (admitter.evaluate(local)) {
             case Verdict.Admissible admissible -> {
                 return admissible;

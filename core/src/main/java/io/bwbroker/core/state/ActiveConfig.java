@@ -4,22 +4,43 @@ import com.google.common.base.Suppliers;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.routing.Router;
 import io.bwbroker.core.routing.Topology;
+import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a domain's configuration. What only a leader needs is derived on first use. */
 public final class ActiveConfig {
+    private final String domainId;
     private final DomainConfig config;
+    private final LinkTable links;
     private final Supplier<Topology> topology;
     private final Supplier<Router> router;
     private final Supplier<AdmissionControl> admission;
 
     ActiveConfig(String domainId, DomainConfig config, LinkTable links) {
+        this(domainId, config, links, null);
+    }
+
+    private ActiveConfig(String domainId, DomainConfig config, LinkTable links, @Nullable ActiveConfig sameDirectory) {
+        this.domainId = domainId;
         this.config = config;
-        this.topology = Suppliers.memoize(() -> new Topology(config.getDirectory()));
-        this.router = Suppliers.memoize(() -> new Router(topology.get(), domainId));
+        this.links = links;
+        Directory directory = config.getDirectory();
+        Supplier<Topology> graph =
+                sameDirectory == null ? Suppliers.memoize(() -> new Topology(directory)) : sameDirectory.topology;
+        this.topology = graph;
+        this.router = sameDirectory == null
+                ? Suppliers.memoize(() -> new Router(graph.get(), domainId))
+                : sameDirectory.router;
         this.admission =
                 Suppliers.memoize(() -> new AdmissionControl(config.getTerms(), topology.get(), links::getCalendar));
+    }
+
+    /** Returns the next version, which keeps the topology if the directory is unchanged. */
+    ActiveConfig withMessage(DomainConfig newConfig) {
+        return new ActiveConfig(
+                domainId, newConfig, links, newConfig.getDirectory().equals(config.getDirectory()) ? this : null);
     }
 
     public DomainConfig getMessage() {

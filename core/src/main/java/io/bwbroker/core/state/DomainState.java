@@ -337,7 +337,7 @@ public final class DomainState {
 
     private void putConfig(DomainConfig newConfig, Transaction transaction) {
         ActiveConfig previous = config;
-        activateConfig(new ActiveConfig(domainId, newConfig, links));
+        activateConfig(config.withMessage(newConfig));
         transaction.onRollback(() -> activateConfig(previous));
         transaction.put(Table.CONFIG.getFirstKey(), newConfig);
         transaction.onCommit(() -> configListener.accept(newConfig));

@@ -32,6 +32,11 @@ public record LeaderContext(
         return state.getConfig();
     }
 
+    /** Returns false while the admission rules are being compiled. No attempt may be evaluated until then. */
+    public boolean areRulesReady() {
+        return environment.prepareRules(getConfig().getMessage().getTerms().getAdmission());
+    }
+
     /** Runs {@code task} once {@code key} is cached, unless leadership is lost first. */
     public void prefetch(ByteString key, Runnable task) {
         store.prefetch(key, () -> scheduler.schedule(0, task));

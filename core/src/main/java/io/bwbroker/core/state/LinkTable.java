@@ -4,29 +4,41 @@ import io.bwbroker.core.calendar.LinkCalendar;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.MaintenanceWindow;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The calendars of the links that a domain owns. */
 public final class LinkTable {
     private final Map<String, LinkCalendar> calendars = new LinkedHashMap<>();
+    private DomainConfig appliedConfig = DomainConfig.getDefaultInstance();
 
     /** Creates and drops calendars to match {@code config}. Only a rollback drops one, and then it is empty. */
     void setCapacities(DomainConfig config) {
-        Map<String, LinkCalendar> previous = new HashMap<>(calendars);
-        calendars.clear();
+        DomainConfig previous = appliedConfig;
+        appliedConfig = config;
+        if (config.getCapacitiesList().equals(previous.getCapacitiesList())
+                && config.getMaintenanceWindowsList().equals(previous.getMaintenanceWindowsList())) {
+            return;
+        }
+        Map<String, List<MaintenanceWindow>> windowsByLinkId =
+                config.getMaintenanceWindowsList().stream().collect(Collectors.groupingBy(MaintenanceWindow::getLink));
         for (LinkCapacity capacity : config.getCapacitiesList()) {
-            LinkCalendar calendar = Objects.requireNonNullElseGet(previous.get(capacity.getId()), LinkCalendar::new);
-            calendar.setCapacity(
-                    capacity.getCapacityMbps(),
-                    config.getMaintenanceWindowsList().stream()
-                            .filter(window -> window.getLink().equals(capacity.getId()))
-                            .toList());
-            calendars.put(capacity.getId(), calendar);
+            calendars
+                    .computeIfAbsent(capacity.getId(), _ -> new LinkCalendar())
+                    .setCapacity(capacity.getCapacityMbps(), windowsByLinkId.getOrDefault(capacity.getId(), List.of()));
+        }
+        if (calendars.size() > config.getCapacitiesCount()) {
+            calendars
+                    .keySet()
+                    .retainAll(config.getCapacitiesList().stream()
+                            .map(LinkCapacity::getId)
+                            .collect(Collectors.toSet()));
         }
     }
 
@@ -44,11 +56,7 @@ public final class LinkTable {
 
     /** Returns whether {@code allocation} fits beside the committed load and the holds, less {@code ignored}. */
     public boolean hasRoom(Allocation allocation, List<Allocation> ignored) {
-        ignored.forEach(other -> addLoad(other, -1, 0));
-        boolean room = allocation.getLinksList().stream()
-                .allMatch(linkId -> getFreeMbps(linkId, allocation) >= allocation.getMbps());
-        ignored.forEach(other -> addLoad(other, 1, 0));
-        return room;
+        return allocation.getLinksList().stream().allMatch(linkId -> hasRoomOnLink(linkId, allocation, ignored));
     }
 
     /** Enforces the first promise: committed plus held load never exceeds a capacity. */
@@ -81,6 +89,32 @@ public final class LinkTable {
 
     void prune(long horizonS) {
         calendars.values().forEach(calendar -> calendar.prune(horizonS));
+    }
+
+    /** Checks each period in which the ignored load is constant. */
+    private boolean hasRoomOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
+        NavigableMap<Long, Long> ignoredChanges = new TreeMap<>(Map.of(allocation.getEndS(), 0L));
+        for (Allocation other : ignored) {
+            if (other.getLinksList().contains(linkId)) {
+                ignoredChanges.merge(other.getStartS(), other.getMbps(), Long::sum);
+                ignoredChanges.merge(other.getEndS(), -other.getMbps(), Long::sum);
+            }
+        }
+        LinkCalendar calendar = getCalendar(linkId);
+        long startS = allocation.getStartS();
+        long ignoredMbps = 0;
+        for (Map.Entry<Long, Long> change :
+                ignoredChanges.headMap(allocation.getEndS(), true).entrySet()) {
+            long endS = change.getKey();
+            if (endS > startS) {
+                if (calendar.getFreeMbps(startS, endS) + ignoredMbps < allocation.getMbps()) {
+                    return false;
+                }
+                startS = endS;
+            }
+            ignoredMbps += change.getValue();
+        }
+        return true;
     }
 
     private long getFreeMbps(String linkId, Allocation allocation) {

@@ -3,12 +3,16 @@ package io.bwbroker.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bwbroker.core.Limits;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -58,6 +62,46 @@ class TariffTest {
         }
         assertThat(Tariff.parse(pricing.build()).computeUsageMicros("a", 3_600_000, startS, endS))
                 .isEqualTo(expectedMicros);
+    }
+
+    /** The zones have half-hour offsets, a half-hour shift, four shifts a year, and a skipped day. */
+    @Property(tries = 40)
+    void pricesYearsAsTheSumOfTheirQuarterHours(@ForAll long seed) {
+        Random random = new Random(seed);
+        ZoneId zone =
+                ZoneId.of(List.of("UTC", "America/St_Johns", "Australia/Lord_Howe", "Africa/Casablanca", "Pacific/Apia")
+                        .get(random.nextInt(5)));
+        Pricing.Builder pricing = Pricing.newBuilder().setMicrosPerGbpsHour(7).setTimeZone(zone.getId());
+        for (int count = random.nextInt(1, 25); count > 0; count--) {
+            pricing.addRates(Rate.newBuilder()
+                    .setNeighbour(List.of("", "a", "b").get(random.nextInt(3)))
+                    .setFrom(LocalTime.ofSecondOfDay(900L * random.nextInt(96)).toString())
+                    .setTo(LocalTime.ofSecondOfDay(900L * random.nextInt(96)).toString())
+                    .setMicrosPerGbpsHour(random.nextLong(Limits.MAX_PRICE_MICROS)));
+        }
+        Tariff tariff = Tariff.parse(pricing.build());
+        long startS =
+                Instant.parse("2011-12-01T00:00:00Z").getEpochSecond() + random.nextLong(1L << random.nextInt(1, 33));
+        long endS = startS + 1 + random.nextLong(Limits.MAX_DURATION_S >> random.nextInt(12));
+        for (String payer : List.of("a", "")) {
+            Map<LocalTime, Long> ratesByTime = new HashMap<>();
+            BigInteger expectedMicros = BigInteger.ZERO;
+            for (long timeS = startS / 900 * 900; timeS < endS; timeS += 900) {
+                long rateMicros = ratesByTime.computeIfAbsent(
+                        LocalTime.ofInstant(Instant.ofEpochSecond(timeS), zone),
+                        time -> pricing.getRatesList().stream()
+                                .filter(rate ->
+                                        List.of("", payer).contains(rate.getNeighbour()) && coversTime(rate, time))
+                                .map(Rate::getMicrosPerGbpsHour)
+                                .findFirst()
+                                .orElse(7L));
+                long durationS = Math.min(endS, timeS + 900) - Math.max(startS, timeS);
+                expectedMicros =
+                        expectedMicros.add(BigInteger.valueOf(rateMicros).multiply(BigInteger.valueOf(durationS)));
+            }
+            assertThat(tariff.computeUsageMicros(payer, 3_600_000, startS, endS))
+                    .isEqualTo(expectedMicros);
+        }
     }
 
     @Test

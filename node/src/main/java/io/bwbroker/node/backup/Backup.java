@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.node.replication.OfflineReplica;
@@ -84,7 +85,7 @@ public final class Backup implements AutoCloseable {
         ConfigChangeEntry.Builder entry = ConfigChangeEntry.newBuilder()
                 .setSeq(state.getHeader().getConfigChangeCount() + 1)
                 .setActor(RESTORE_ACTOR)
-                .setChange(change)
+                .setChange(DescriptorSerials.assignSerial(change, time.toEpochMilli()))
                 .setTimeMs(time.toEpochMilli());
         state.applyCommittedEntry(LogEntry.newBuilder()
                 .setFormatVersion(DomainState.FORMAT_VERSION)

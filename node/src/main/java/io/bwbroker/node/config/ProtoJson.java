@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Converts between JSON and protobuf messages. Field names are those of the .proto file, integers of every width are
@@ -19,12 +20,21 @@ import java.util.List;
  * it quotes 64-bit integers, coerces between types and does not report the path of an invalid field.
  */
 public final class ProtoJson {
+    /** Protobuf would read each of these as 0 if it were absent, and the carrier would charge or refund nothing. */
+    private static final Set<String> REQUIRED_FIELDS = Set.of(
+            "bwbroker.DomainConfig.terms",
+            "bwbroker.Terms.pricing",
+            "bwbroker.Pricing.setup_fee_micros",
+            "bwbroker.Pricing.micros_per_gbps_hour",
+            "bwbroker.Rate.micros_per_gbps_hour",
+            "bwbroker.RefundTier.refund_percent");
+
     private ProtoJson() {}
 
     /**
      * Merges {@code json} into {@code builder} and returns {@code builder}. A {@code null} field counts as absent.
      *
-     * @throws InvalidInputException for a syntax error, an unknown or repeated field, or a value of the wrong type
+     * @throws InvalidInputException for a syntax error, an unknown, repeated or missing field, or a value of the wrong type
      */
     public static <B extends Message.Builder> B parse(String json, B builder) {
         mergeMessage(JsonReader.parse(json), builder);
@@ -56,7 +66,7 @@ public final class ProtoJson {
         object.rejectUnknownFields(fields.stream().map(FieldDescriptor::getName).toList());
         for (FieldDescriptor field : fields) {
             JsonReader value = object.getField(field.getName());
-            if (!value.isPresent()) {
+            if (!value.isPresent() && !REQUIRED_FIELDS.contains(field.getFullName())) {
                 continue;
             }
             OneofDescriptor oneof = field.getRealContainingOneof();

@@ -112,7 +112,8 @@ class OperatorApiTest extends DomainFixture {
     @Test
     void replacesTermsAndNamesRefusingRule() {
         String terms = """
-                {"pricing": {"setup_fee_micros": 7}, "admission": {"rules": [{"name": "small", "expression": "%s"}]}}""";
+                {"pricing": {"setup_fee_micros": 7, "micros_per_gbps_hour": 0},
+                 "admission": {"rules": [{"name": "small", "expression": "%s"}]}}""";
         operator.send("PUT", "/v1/domain/terms", terms.formatted("mbps <")).expectJson(400);
         operator.send("PUT", "/v1/domain/terms", "{\"prices\": {}}").expectInvalid("prices");
         operator.send("PUT", "/v1/domain/terms", "[".repeat(60_000)).expectJson(400);

@@ -5,7 +5,9 @@ import static io.bwbroker.node.api.Route.Access.OPERATOR;
 import com.google.protobuf.Message;
 import io.bwbroker.core.DomainView;
 import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Limits;
 import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.config.Tokens;
 import io.bwbroker.node.api.ApiContext;
 import io.bwbroker.node.api.Call;
@@ -48,8 +50,8 @@ public final class ConfigRoutes {
     }
 
     public void addTo(RouteTable routes) {
-        routes.add(createRoute("GET", "terms", call -> sendPart(call, DomainConfig::getTerms)));
-        routes.add(createRoute("GET", "descriptor", call -> sendPart(call, this::findOwnDescriptor)));
+        routes.add(createRoute("GET", "terms", call -> sendPart(call, ConfigRoutes::exportTerms)));
+        routes.add(createRoute("GET", "descriptor", call -> sendPart(call, this::exportDescriptor)));
         routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::setCapacity));
         routes.add(createEditRoute("PUT", "links/{id}", ConfigRoutes::addLink));
         routes.add(createEditRoute("PUT", "sites/{id}", ConfigRoutes::addSite));
@@ -60,7 +62,8 @@ public final class ConfigRoutes {
         routes.add(createEditRoute("POST", "tokens", ConfigRoutes::createToken).withoutRepetition());
         routes.add(createEditRoute("DELETE", "tokens/{id}", ConfigRoutes::revokeToken)
                 .withoutRepetition());
-        routes.add(createEditRoute("PUT", "descriptors/{domain}", ConfigRoutes::putDescriptor));
+        routes.add(createEditRoute("PUT", "descriptors/{domain}", ConfigRoutes::putDescriptor)
+                .withMaxBodyBytes(Limits.MAX_CONFIG_BYTES));
         routes.add(createEditRoute("PUT", "nodes/{id}", ConfigRoutes::setNodeAddress));
         routes.add(createEditRoute("PUT", "ca-certificates", ConfigRoutes::setCaCertificates));
     }
@@ -76,7 +79,8 @@ public final class ConfigRoutes {
     }
 
     private void commitEdit(Call call, Edit edit) {
-        ConfigChange change = edit.change().build();
+        ConfigChange change = DescriptorSerials.assignSerial(
+                edit.change().build(), context.broker().getLocalView().getTimeMs());
         call.<DomainConfig>callBroker(
                 callback -> context.broker().changeConfig(call.getCredential().getId(), change, callback),
                 _ -> call.respond(edit.response()));
@@ -92,11 +96,15 @@ public final class ConfigRoutes {
         call.await(CompletableFuture.supplyAsync(work, context.worker()), onSuccess);
     }
 
-    private DomainDescriptor findOwnDescriptor(DomainConfig config) {
-        return config.getDirectory().getDomainsList().stream()
-                .filter(domain -> domain.getId().equals(context.config().domain()))
-                .findFirst()
-                .orElseThrow();
+    private DomainDescriptor exportDescriptor(DomainConfig config) {
+        return DescriptorSerials.exportDescriptor(context.config().domain(), config.getDirectory());
+    }
+
+    /** Stored terms may lack {@code pricing}. They are shown with the prices that they charge, which are 0. */
+    private static Terms exportTerms(DomainConfig config) {
+        return config.getTerms().toBuilder()
+                .setPricing(config.getTerms().getPricing())
+                .build();
     }
 
     private static Edit setCapacity(Call call) {
