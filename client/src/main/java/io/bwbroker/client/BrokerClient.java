@@ -39,7 +39,7 @@ public final class BrokerClient implements AutoCloseable {
                 response.statusCode() == 409 ? response.body() : transport.requireSuccess(response), Reservation.class);
     }
 
-    /** Reserves {@code duration} after the end of {@code extendedRequestId}, as the new request {@code requestId}. */
+    /** Reserves {@code duration} after {@code extendedRequestId} or its latest extension, as {@code requestId}. */
     public Reservation extend(String requestId, String extendedRequestId, Duration duration) {
         return reserve(
                 requestId,
@@ -128,6 +128,10 @@ public final class BrokerClient implements AutoCloseable {
     @Override
     public void close() {
         transport.close();
+    }
+
+    boolean hasAnswered() {
+        return transport.hasAnswered();
     }
 
     static <T> CompletableFuture<T> runAsync(Supplier<T> call) {

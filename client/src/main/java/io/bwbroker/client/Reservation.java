@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param earlierRefusals the refusals that the origin routed around
  * @param createdAt the billing time of the charges; {@code releasedAt} is that of the credits
+ * @param extensions the request IDs of its confirmed, unreleased extensions, in order
+ * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
  */
 public record Reservation(
         String reservationId,
@@ -37,7 +39,9 @@ public record Reservation(
         Instant createdAt,
         @Nullable Instant releasedAt,
         @JsonProperty("extends") @Nullable String extendedRequestId,
-        @Nullable String diverseFrom) {
+        @Nullable String diverseFrom,
+        List<String> extensions,
+        List<String> backups) {
 
     public enum Outcome {
         @JsonProperty("pending")

@@ -53,6 +53,7 @@ final class Transport implements AutoCloseable {
     private final AtomicInteger preferredIndex = new AtomicInteger();
     private @Nullable HttpClient httpClient;
     private boolean closed;
+    private volatile boolean answered;
 
     Transport(DomainEndpoint endpoint, String token, Duration timeout) {
         if (!token.matches("\\p{Graph}*")) {
@@ -73,6 +74,11 @@ final class Transport implements AutoCloseable {
 
     Duration getTimeout() {
         return timeout;
+    }
+
+    /** Returns whether any call has had a final answer. */
+    boolean hasAnswered() {
+        return answered;
     }
 
     HttpResponse<byte[]> send(Call call) {
@@ -153,6 +159,7 @@ final class Transport implements AutoCloseable {
                     selectNextNode(index);
                 }
                 if (status != 202 && status != 429 && status < 500) {
+                    answered = true;
                     return response;
                 }
                 maybeExecuted = status != 429;
