@@ -6,7 +6,11 @@ info:
     Reserves bandwidth across independently run networks. Any node of a domain accepts any call, over HTTP/1.1 or
     HTTP/2 with TLS, and a follower forwards it to the leader. Every response has the header `Broker-Leader` with the
     leader's URL when the node knows it. Bandwidth is in Mbps and money in micros. Intervals are `[start, end)`.
-    In a request, a null field counts as absent, and an unknown field is an error.
+    In a request, a null field counts as absent, and an unknown field is an error. Unknown or repeated query
+    parameters, and a body for an operation that takes none, get 400 and have no effect.
+
+    Operator listings are newline-delimited JSON. With `Accept: application/vnd.bwbroker.array+json`, which generated
+    clients send, they are one JSON array instead.
 security:
   - bearer: []
 tags:
@@ -175,8 +179,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LinkLoad"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/LinkLoad"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/LinkLoad"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -186,11 +192,14 @@ paths:
       tags: [operator]
       summary: List the tentative holds
       parameters:
+        - {$ref: "#/components/parameters/Link"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Hold"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Hold"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Hold"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -200,11 +209,14 @@ paths:
       tags: [operator]
       summary: List the committed reservations that are not ended or released
       parameters:
+        - {$ref: "#/components/parameters/Link"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Allocation"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Allocation"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Allocation"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -218,8 +230,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Decision"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Decision"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -233,8 +247,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Charge"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Charge"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Charge"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -248,8 +264,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Credit"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Credit"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Credit"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -280,8 +298,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Reconciliation"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Reconciliation"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Reconciliation"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -295,8 +315,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Change"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -322,8 +344,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Neighbour"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Neighbour"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -378,8 +402,10 @@ paths:
         - {name: steps, in: query, schema: {type: integer, minimum: 1, maximum: 2000, default: 96}, description: "The most parts."}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/CalendarStep"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/CalendarStep"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/CalendarStep"}}
         "404":
           description: The domain has nothing with this ID.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -440,8 +466,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/MaintenanceWindow"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/MaintenanceWindow"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -487,8 +515,10 @@ paths:
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":
-          description: One object a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Token"}}}
+          description: One object a line, or an array.
+          content:
+            application/vnd.bwbroker.array+json: {schema: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Token"}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -598,12 +628,14 @@ paths:
       operationId: transferLeadership
       tags: [operator]
       summary: Hand leadership to a follower
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TransferRequest"}}}
       responses:
         "202":
           description: The transfer has begun. The body describes the old leader.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         "409":
-          description: The domain has one node.
+          description: The domain has one node, or the target is not connected or is recovering.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -619,7 +651,12 @@ components:
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Domain: {name: domain, in: path, required: true, schema: {type: string}}
-    AfterSeq: {name: after, in: query, schema: {type: integer, default: 0}, description: Only a greater seq.}
+    AfterSeq: {name: after, in: query, schema: {type: integer, format: int64, default: 0}, description: Only a greater seq.}
+    Link:
+      name: link
+      in: query
+      schema: {type: string}
+      description: Only rows that use this link or site. 400 if the domain does not own it.
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "The most lines; default: all."}
   responses:
     Problem:
@@ -633,7 +670,7 @@ components:
         Retry-After: {required: true, schema: {type: integer}, description: Seconds to wait.}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
-    Time: {type: string, format: date-time, pattern: "T\\d\\d:\\d\\d:\\d\\dZ$", description: "UTC, whole seconds."}
+    Time: {type: string, format: date-time, description: "UTC, whole seconds."}
     RequestTime: {type: string, format: date-time, description: RFC 3339 with an offset. Fractions are dropped.}
     Outcome: {type: string, enum: [pending, confirmed, refused]}
     State: {type: string, enum: [scheduled, active, ended, releasing, released]}
@@ -662,18 +699,18 @@ components:
           description: "Default: now. From 15 minutes ago to two years ahead."
         end: {$ref: "#/components/schemas/RequestTime", description: "Replaces duration_s."}
         path:
-          type: array
+          type: [array, "null"]
           items: {type: string}
           description: "Inter-domain link IDs in order. Default: the origin routes."
         max_price_micros: {type: integer, format: int64}
         extends:
           type: string
-          description: "A request ID. Continues that reservation from its end, with its path and bandwidth."
+          description: "A request ID. Continues from the end of that reservation or of its latest extension, on its path."
         diverse_from:
           type: string
           description: "A request ID. Avoids the inter-domain links and transit domains of that reservation."
         diverse_from_path:
-          type: array
+          type: [array, "null"]
           items: {type: string}
           description: "As diverse_from, for a path from the same source that is not booked."
         protectable: {type: boolean, description: "Route so that a second, diverse path remains."}
@@ -714,11 +751,11 @@ components:
         extensions:
           type: array
           items: {type: string}
-          description: "The request IDs of the booked extensions, in order. Absent if there is none."
+          description: "The request IDs of its confirmed, unreleased extensions, in order. Absent if there is none."
         backups:
           type: array
           items: {type: string}
-          description: "The request IDs of the booked reservations that are diverse from this one. Absent if there is none."
+          description: "The request IDs of the confirmed, unreleased reservations that are diverse_from it. Absent if none."
         created_at: {$ref: "#/components/schemas/Time", description: "When the origin first received the request."}
     Quote:
       type: object
@@ -1159,6 +1196,11 @@ components:
         host: {type: string}
         api_port: {type: integer, format: int64}
         peer_port: {type: integer, format: int64}
+    TransferRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        target: {type: string, description: The ID of the node that is to lead.}
     CaCertificates:
       type: object
       additionalProperties: false
