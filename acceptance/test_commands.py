@@ -15,6 +15,8 @@ from acceptance.times import format_time
 from acceptance.topologies import PAIR
 from acceptance.topology import CUSTOMERS
 
+CUSTOMER_OPTION = ("--customer", CUSTOMERS[0])
+
 
 class CommandTest(ClusterTestCase):
     topology = PAIR
@@ -94,18 +96,21 @@ class CommandTest(ClusterTestCase):
 
     def test_book_is_idempotent(self):
         schedule_file = self.write_schedule("row-1,site-a,site-b,2.5", "row-2,site-b,site-a,7.5")
-        self.assert_exit_code(0, "book", schedule_file)
+        self.assert_exit_code(0, "book", schedule_file, *CUSTOMER_OPTION)
         charges = self.origin.read_listing("charges")
-        self.assert_exit_code(0, "book", schedule_file)
+        self.assert_exit_code(0, "book", schedule_file, *CUSTOMER_OPTION)
         self.assertEqual(self.origin.read_listing("charges"), charges)
-        # Without --customer, the rows belong to the first customer of the topology.
         self.assert_call(200, "GET", "row-1", customer=CUSTOMERS[0])
         self.assert_call(201, "PUT", "row-1", self.create_body(mbps=2500))
 
     def test_book_fails_unless_every_row_is_confirmed(self):
-        self.assert_exit_code(2, "book", self.write_schedule("valid,site-a,site-b,1", "invalid,site-a,unknown,1"))
+        self.assert_exit_code(
+            2, "book", self.write_schedule("valid,site-a,site-b,1", "invalid,site-a,unknown,1"), *CUSTOMER_OPTION
+        )
         self.assert_call(404, "GET", "valid")
-        self.assert_exit_code(1, "book", self.write_schedule("valid,site-a,site-b,1", "large,site-a,site-b,11"))
+        self.assert_exit_code(
+            1, "book", self.write_schedule("valid,site-a,site-b,1", "large,site-a,site-b,11"), *CUSTOMER_OPTION
+        )
         self.assertEqual(self.assert_call(200, "GET", "valid")["outcome"], "confirmed")
 
 

@@ -6,10 +6,7 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.OperatorClient;
-import java.io.FileNotFoundException;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,17 +21,20 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * A picocli mixin that opens clients from {@code DIR/cluster.json}. The file may list only some domains and tokens, and
- * a relative {@code ca_file} is resolved against DIR. The caller closes the clients.
+ * A picocli mixin that opens clients from {@code DIR/cluster.json}. The caller closes the clients.
  */
 public final class Connection {
-    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The directory with cluster.json.")
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "The directory with cluster.json, or with one such directory from each carrier.")
     private Path directory = Path.of("");
 
     @Option(
             names = "--customer",
             paramLabel = "ID",
-            description = "The customer to act as. Default: the first one in cluster.json.")
+            description = "The customer to act as. Required if cluster.json has several.")
     private @Nullable String customer;
 
     @Option(
@@ -59,7 +59,7 @@ public final class Connection {
 
     public ClusterManifest getManifest() {
         if (manifest == null) {
-            manifest = readManifest();
+            manifest = ConnectionFiles.readManifest(directory);
         }
         return manifest;
     }
@@ -79,10 +79,11 @@ public final class Connection {
             throw new CommandException(getManifestFile() + " has no customer_tokens");
         }
         if (customer == null) {
-            customer = customers.getFirst();
             if (customers.size() > 1) {
-                System.err.println("note: acting as the customer " + customer + "; --customer selects another");
+                throw new CommandException("%s has several customers; pass --customer with one of: %s"
+                        .formatted(getManifestFile(), String.join(", ", customers)));
             }
+            customer = customers.getFirst();
         } else if (!customers.contains(customer)) {
             throw new CommandException("--customer must be one of: " + String.join(", ", customers));
         }
@@ -91,7 +92,17 @@ public final class Connection {
 
     /** Opens a client for every domain in which the customer has a token. */
     public FederationClient openFederation() {
-        String customerId = getCustomer();
+        return openFederation(getCustomer());
+    }
+
+    /** As {@link #openFederation()}, but needs no {@code --customer}. For calls that are the same for all customers. */
+    public FederationClient openFederationForAnyCustomer() {
+        return customer == null && listCustomers().size() > 1
+                ? openFederation(listCustomers().getFirst())
+                : openFederation();
+    }
+
+    private FederationClient openFederation(String customerId) {
         Map<String, BrokerClient> clients = new HashMap<>();
         Map<String, String> originsBySite = new HashMap<>();
         for (Domain domain : getManifest().domains()) {
@@ -145,35 +156,6 @@ public final class Connection {
 
     private Path getManifestFile() {
         return directory.resolve(ClusterManifest.FILE_NAME);
-    }
-
-    private ClusterManifest readManifest() {
-        ClusterManifest result;
-        try {
-            result = ClusterManifest.read(directory);
-        } catch (FileNotFoundException | NoSuchFileException failure) {
-            throw new CommandException(
-                    "cannot open %s; --dir must name a directory such as `bwbroker cluster up` creates"
-                            .formatted(getManifestFile()),
-                    failure);
-        } catch (IOException failure) {
-            throw new CommandException("cannot read " + getManifestFile() + ": " + failure.getMessage(), failure);
-        }
-        if (result == null
-                || result.domains() == null
-                || !result.domains().stream().allMatch(Connection::isComplete)) {
-            throw new CommandException(
-                    getManifestFile() + " needs a list of domains, each with an id, a ca_file and nodes with a url");
-        }
-        return result;
-    }
-
-    private static boolean isComplete(@Nullable Domain domain) {
-        return domain != null
-                && domain.id() != null
-                && domain.caFile() != null
-                && domain.nodes() != null
-                && domain.nodes().stream().allMatch(node -> node != null && node.url() != null);
     }
 
     private static Map<String, String> getCustomerTokens(Domain domain) {

@@ -3,10 +3,12 @@ package io.bwbroker.cli.reservation;
 import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.Connection;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.FederationClient.OriginResults;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
@@ -33,10 +35,14 @@ abstract class CustomerCommand implements Callable<Integer> {
     /** Returns the exit code. */
     abstract int run(FederationClient federation, PrintWriter output);
 
+    FederationClient openFederation(Connection source) {
+        return source.openFederation();
+    }
+
     @Override
     public final Integer call() {
         PrintWriter output = command.commandLine().getOut();
-        try (FederationClient federation = connection.openFederation()) {
+        try (FederationClient federation = openFederation(connection)) {
             return run(federation, output);
         } finally {
             output.flush();
@@ -52,15 +58,26 @@ abstract class CustomerCommand implements Callable<Integer> {
             }
             return new Reference(parts[0], parts[2]);
         }
-        List<Reservation> matches = federation.findReservations(text);
+        OriginResults<Optional<Reservation>> results = federation.tryAllOrigins(client -> client.get(text));
+        List<Reservation> matches =
+                results.values().values().stream().flatMap(Optional::stream).toList();
+        if (!results.failures().isEmpty() && !matches.isEmpty()) {
+            throw new CommandException("%s did not answer and may also have the request ID %s; to proceed, name %s"
+                    .formatted(String.join(", ", results.failures().keySet()), text, joinReservationIds(matches)));
+        }
+        results.requireAll();
         if (matches.isEmpty()) {
             throw new CommandException("no origin has a reservation with the request ID " + text);
         }
         if (matches.size() > 1) {
             throw new CommandException("the request ID " + text + " is in use at several origins; name one of "
-                    + matches.stream().map(Reservation::reservationId).collect(Collectors.joining(", ")));
+                    + joinReservationIds(matches));
         }
         return new Reference(matches.getFirst().getOrigin(), text);
+    }
+
+    private static String joinReservationIds(List<Reservation> reservations) {
+        return reservations.stream().map(Reservation::reservationId).collect(Collectors.joining(", "));
     }
 
     /** Prints {@code reservation} and returns its exit code. */

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.reservation;
 
+import io.bwbroker.cli.Connection;
 import io.bwbroker.cli.text.Formats;
 import io.bwbroker.cli.text.TextTable;
 import io.bwbroker.client.Directory;
@@ -12,6 +13,11 @@ import picocli.CommandLine.Command;
 
 @Command(name = "directory", description = "Shows the federation's carriers, sites and links.")
 public final class DirectoryCommand extends CustomerCommand {
+    @Override
+    FederationClient openFederation(Connection source) {
+        return source.openFederationForAnyCustomer();
+    }
+
     @Override
     int run(FederationClient federation, PrintWriter output) {
         Directory directory = federation.getDirectory();

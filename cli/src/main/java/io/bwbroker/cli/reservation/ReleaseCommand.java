@@ -1,7 +1,11 @@
 package io.bwbroker.cli.reservation;
 
+import io.bwbroker.cli.text.Formats;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -13,7 +17,14 @@ public final class ReleaseCommand extends CustomerCommand {
     @Override
     int run(FederationClient federation, PrintWriter output) {
         Reference reference = resolveReference(federation, id);
-        return printReservation(
-                federation, federation.getClient(reference.origin()).release(reference.requestId()), output);
+        Reservation reservation = federation.getClient(reference.origin()).release(reference.requestId());
+        int exitCode = printReservation(federation, reservation, output);
+        List<String> remainingIds = Stream.concat(reservation.extensions().stream(), reservation.backups().stream())
+                .toList();
+        if (!json && !remainingIds.isEmpty()) {
+            output.println(Formats.escapeControlCharacters(
+                    "Still booked and charged until you release them too: " + String.join(", ", remainingIds)));
+        }
+        return exitCode;
     }
 }

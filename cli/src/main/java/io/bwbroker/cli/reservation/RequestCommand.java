@@ -59,7 +59,7 @@ abstract class RequestCommand extends CustomerCommand {
     @Option(
             names = "--extends",
             paramLabel = "ID",
-            description = "Add time after this reservation, on its path and at its bandwidth.")
+            description = "Add time after this reservation or its latest extension, on its path.")
     private @Nullable String extended;
 
     @Mixin

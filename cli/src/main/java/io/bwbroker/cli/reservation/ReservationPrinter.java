@@ -50,6 +50,8 @@ public final class ReservationPrinter {
         printField("time", reservation.start() + " to " + reservation.end());
         printField("extends", reservation.extendedRequestId());
         printField("backup of", reservation.diverseFrom());
+        printList("extensions", reservation.extensions());
+        printList("backups", reservation.backups());
         printField("released", reservation.releasedAt());
         reservation.earlierRefusals().forEach(refusal -> printField("rerouted", describeRefusal(refusal)));
         printRoute(reservation.path(), reservation.refusal());
@@ -67,7 +69,7 @@ public final class ReservationPrinter {
     }
 
     private void printRoute(List<String> path, @Nullable Refusal refusal) {
-        printField("path", path.isEmpty() ? null : String.join(", ", path));
+        printList("path", path);
         printField("refusal", refusal == null ? null : describeRefusal(refusal));
     }
 
@@ -93,6 +95,10 @@ public final class ReservationPrinter {
             table.print(output, "    ");
         }
         output.flush();
+    }
+
+    private void printList(String name, List<String> values) {
+        printField(name, values.isEmpty() ? null : String.join(", ", values));
     }
 
     private void printField(String name, @Nullable Object value) {

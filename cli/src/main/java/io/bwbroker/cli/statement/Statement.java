@@ -6,6 +6,7 @@ import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -104,22 +105,22 @@ final class Statement {
 
     private static final class Totals {
         private long chargeCount;
-        private long chargeMicros;
+        private BigInteger chargeMicros = BigInteger.ZERO;
         private long creditCount;
-        private long creditMicros;
+        private BigInteger creditMicros = BigInteger.ZERO;
 
         void add(Entry entry) {
             if (entry.credit()) {
                 creditCount++;
-                creditMicros = Math.addExact(creditMicros, entry.micros());
+                creditMicros = creditMicros.add(BigInteger.valueOf(entry.micros()));
             } else {
                 chargeCount++;
-                chargeMicros = Math.addExact(chargeMicros, entry.micros());
+                chargeMicros = chargeMicros.add(BigInteger.valueOf(entry.micros()));
             }
         }
 
         void write(Appendable output, String label, String currency) throws IOException {
-            long netMicros = chargeMicros - creditMicros;
+            BigInteger netMicros = chargeMicros.subtract(creditMicros);
             BigDecimal net = new BigDecimal(Formats.formatAmount(netMicros));
             CsvOutput.writeRow(
                     output, label, chargeCount, chargeMicros, creditCount, creditMicros, netMicros, net, currency);

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.text;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.regex.Pattern;
 
 /** Formats quantities exactly and independently of the locale. */
@@ -11,11 +12,19 @@ public final class Formats {
 
     /** Returns whole currency units with two to six decimals, such as {@code 26.60}. */
     public static String formatAmount(long micros) {
-        BigDecimal amount = BigDecimal.valueOf(micros, 6).stripTrailingZeros();
+        return formatAmount(BigInteger.valueOf(micros));
+    }
+
+    public static String formatAmount(BigInteger micros) {
+        BigDecimal amount = new BigDecimal(micros, 6).stripTrailingZeros();
         return amount.setScale(Math.max(2, amount.scale())).toPlainString();
     }
 
     public static String formatMoney(long micros, String currency) {
+        return formatMoney(BigInteger.valueOf(micros), currency);
+    }
+
+    public static String formatMoney(BigInteger micros, String currency) {
         return formatAmount(micros) + " " + escapeControlCharacters(currency);
     }
 
