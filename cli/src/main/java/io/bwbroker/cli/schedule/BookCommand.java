@@ -23,14 +23,16 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "book",
-        description = "Books a schedule. Exits 0 if every row is confirmed, 1 after a refusal, 2 on an error.")
+        description =
+                "Books a schedule. Exits 0 if every row is booked as written, 1 if one is refused or released, otherwise 2.")
 public final class BookCommand implements Callable<Integer> {
     /** Follows the request ID of a feed to form that of its backup. */
     public static final String BACKUP_SUFFIX = ":backup";
 
     @Parameters(
-            paramLabel = "FILE.csv",
-            description = "Has the columns request_id, source, destination, gbps, start, end and optionally backup.")
+            paramLabel = "FILE",
+            description =
+                    "CSV or .xlsx with the columns request_id, source, destination, gbps, start, end and optionally backup.")
     private Path file = Path.of("");
 
     @Mixin
@@ -45,7 +47,10 @@ public final class BookCommand implements Callable<Integer> {
             description = "Decides how a number such as 1,485 is read, where the file does not show it.")
     private @Nullable Character decimalSeparator;
 
-    @Option(names = "--dry-run", description = "Quote each row and book nothing.")
+    @Option(names = "--sheet", paramLabel = "NAME", description = "The worksheet, if a workbook has several schedules.")
+    private @Nullable String sheetName;
+
+    @Option(names = "--dry-run", description = "Quote each row that is not booked yet, and book nothing.")
     private boolean dryRun;
 
     @Option(
@@ -62,47 +67,62 @@ public final class BookCommand implements Callable<Integer> {
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
             throw new CommandException("--decimal-separator must be '.' or ',', but is '" + decimalSeparator + "'");
         }
-        CsvTable table = CsvTable.read(file, ScheduleParser.REQUIRED_COLUMNS);
+        Table table = Table.read(file, sheetName);
         if (table.rows().isEmpty()) {
             throw new CommandException(file + " has no rows below its header");
         }
         try (FederationClient federation = connection.openFederation()) {
-            return bookRows(readValidRows(table, federation), federation);
+            RowErrors errors = new RowErrors();
+            List<ScheduleRow> rows = parseRows(table, errors);
+            ExistingBookings existing = validateRows(rows, federation, errors);
+            return bookRows(rows, federation, existing);
         }
     }
 
-    private List<ScheduleRow> readValidRows(CsvTable table, FederationClient federation) {
-        PrintWriter errorOutput = command.commandLine().getErr();
-        RowErrors errors = new RowErrors();
+    private List<ScheduleRow> parseRows(Table table, RowErrors errors) {
         ScheduleParser parser = new ScheduleParser(table, timeOptions.createParser(), decimalSeparator, errors);
         List<ScheduleRow> rows = parser.parseRows();
-        if (!parser.listIgnoredColumns().isEmpty()) {
-            errorOutput.println("Ignored columns: "
-                    + Formats.escapeControlCharacters(String.join(", ", parser.listIgnoredColumns())));
+        List<String> ignoredColumns = parser.listIgnoredColumns();
+        if (!ignoredColumns.isEmpty()) {
+            printNote("Ignored columns: " + String.join(", ", ignoredColumns));
         }
+        return rows;
+    }
+
+    /** Prints {@code errors} and its own, and throws if there is any. */
+    private ExistingBookings validateRows(List<ScheduleRow> rows, FederationClient federation, RowErrors errors) {
+        ExistingBookings existing;
         try {
             ScheduleValidator.validate(rows, federation, Instant.now(), errors);
+            existing = ExistingBookings.fetch(rows, federation);
+            ScheduleValidator.validatePastRows(rows, existing, Instant.now(), errors);
         } finally {
-            errors.listMessages().forEach(errorOutput::println);
+            errors.listMessages().forEach(this::printNote);
         }
         int errorCount = errors.listMessages().size();
         if (errorCount > 0) {
             throw new CommandException("%s has %s %s; nothing was booked"
                     .formatted(file, errorCount, errorCount == 1 ? "error" : "errors"));
         }
-        return rows;
+        existing.getFailures().values().forEach(failure -> printNote("warning: " + failure.getMessage()));
+        return existing;
     }
 
-    private int bookRows(List<ScheduleRow> rows, FederationClient federation) {
+    private void printNote(String text) {
+        command.commandLine().getErr().println(Formats.escapeControlCharacters(text));
+    }
+
+    private int bookRows(List<ScheduleRow> rows, FederationClient federation, ExistingBookings existing) {
         PrintWriter output = command.commandLine().getOut();
         Path target = resultsFile != null
                 ? resultsFile
-                : file.resolveSibling(file.getFileName().toString().replaceFirst("(?i)\\.(csv|tsv|txt)$", "")
+                : file.resolveSibling(file.getFileName().toString().replaceFirst("(?i)\\.(csv|tsv|txt|xlsx|xlsm)$", "")
                         + (dryRun ? ".quotes.csv" : ".results.csv"));
         // The file is opened first, so that nothing is booked if it cannot be written.
         try (Writer resultsOutput = openResultsFile(target)) {
             ProgressBar progress = new ProgressBar(command.commandLine().getErr(), rows.size());
-            List<BookingResult> results = new ScheduleBooker(federation, dryRun).bookRows(rows, progress::advance);
+            List<BookingResult> results =
+                    new ScheduleBooker(federation, existing, dryRun).bookRows(rows, progress::advance);
             progress.finish();
             BookingReport report =
                     new BookingReport(results, federation.getDirectory().currency());

@@ -14,11 +14,15 @@ import io.bwbroker.client.Reservation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The results file and the summary of one run. */
@@ -82,17 +86,9 @@ record BookingReport(List<BookingResult> results, String currency) {
                                 .map(count ->
                                         count.getValue() + " " + count.getKey().getLabel())
                                 .collect(joining(", "))));
-        long totalMicros = results.stream()
-                .filter(BookingResult::isSuccessful)
-                .mapToLong(BookingResult::totalMicros)
-                .sum();
-        output.println("Total price: " + Formats.formatMoney(totalMicros, currency));
-        long releasedCount = results.stream()
-                .map(BookingResult::reservation)
-                .filter(reservation -> reservation != null && reservation.releasedAt() != null)
-                .count();
-        if (releasedCount > 0) {
-            output.println("Released since an earlier run, and not booked again: " + releasedCount);
+        output.println("Total price: " + formatTotal(BookingResult::isSuccessful));
+        if (counts.containsKey(Outcome.AVAILABLE) && counts.containsKey(Outcome.CONFIRMED)) {
+            output.println("Of which not booked yet: " + formatTotal(result -> result.outcome() == Outcome.AVAILABLE));
         }
         printRefusals(output);
         printErrors(output);
@@ -125,11 +121,30 @@ record BookingReport(List<BookingResult> results, String currency) {
         table.print(output, "  ");
     }
 
+    private String formatTotal(Predicate<BookingResult> filter) {
+        return Formats.formatMoney(
+                results.stream()
+                        .filter(filter)
+                        .map(result -> BigInteger.valueOf(result.totalMicros()))
+                        .reduce(BigInteger.ZERO, BigInteger::add),
+                currency);
+    }
+
+    /** Prints the first row with each distinct error. */
     private void printErrors(PrintWriter output) {
-        results.stream()
-                .filter(result -> result.outcome() == Outcome.REJECTED || result.outcome() == Outcome.UNKNOWN)
-                .limit(MAX_PRINTED_ERROR_COUNT)
-                .forEach(result -> output.println(
-                        Formats.escapeControlCharacters("  row " + result.row().number() + ": " + result.error())));
+        Set<String> errors = new HashSet<>();
+        for (BookingResult result : results) {
+            String error = result.error();
+            if (error != null
+                    && result.outcome() != Outcome.SKIPPED
+                    && errors.add(error)
+                    && errors.size() <= MAX_PRINTED_ERROR_COUNT) {
+                output.println(
+                        Formats.escapeControlCharacters("  row " + result.row().number() + ": " + error));
+            }
+        }
+        if (errors.size() > MAX_PRINTED_ERROR_COUNT) {
+            output.println("  The results file has " + (errors.size() - MAX_PRINTED_ERROR_COUNT) + " more.");
+        }
     }
 }

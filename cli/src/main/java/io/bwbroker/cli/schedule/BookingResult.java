@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What became of the primary or the backup request of a row.
  *
  * @param reservation null for a quote and if there is no answer
- * @param error why there is no answer
+ * @param error why there is no answer, or how {@code reservation} differs from the row
  */
 record BookingResult(
         ScheduleRow row,
@@ -33,6 +33,10 @@ record BookingResult(
         UNAVAILABLE(1),
         /** The backup of a primary that was not confirmed. */
         SKIPPED(1),
+        /** Confirmed by an earlier run, and released since. */
+        RELEASED(1),
+        /** The request ID has a reservation that differs from the row. */
+        CHANGED(2),
         REJECTED(2),
         UNKNOWN(2),
         NOT_SENT(2);
@@ -49,16 +53,19 @@ record BookingResult(
     }
 
     static BookingResult of(ScheduleRow row, Reservation reservation) {
+        boolean released = ExistingBookings.isReleased(reservation);
         return new BookingResult(
                 row,
                 reservation.requestId(),
-                reservation.isConfirmed() ? Outcome.CONFIRMED : Outcome.REFUSED,
+                released ? Outcome.RELEASED : reservation.isConfirmed() ? Outcome.CONFIRMED : Outcome.REFUSED,
                 reservation,
                 reservation.path(),
                 reservation.hops(),
                 Objects.requireNonNullElse(reservation.totalMicros(), 0L),
                 reservation.refusal(),
-                null);
+                released
+                        ? reservation.reservationId() + " was released; to book it again, give the row a new request_id"
+                        : null);
     }
 
     static BookingResult of(ScheduleRow row, String requestId, Quote quote) {

@@ -1,142 +1,119 @@
 package io.bwbroker.cli.schedule;
 
-import io.bwbroker.cli.schedule.CsvTable.Row;
+import io.bwbroker.cli.schedule.IntervalParser.Interval;
 import io.bwbroker.cli.text.InvalidValueException;
 import io.bwbroker.cli.text.TimeParser;
 import io.bwbroker.core.config.Identifiers;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a table into feeds, and reports every error that can be found without the brokers. */
 final class ScheduleParser {
-    static final List<String> REQUIRED_COLUMNS = List.of("request_id", "source", "destination", "gbps", "start", "end");
-
-    private static final List<String> COLUMNS =
-            Stream.concat(REQUIRED_COLUMNS.stream(), Stream.of("backup")).toList();
-    private static final int MAX_CELL_LENGTH = 200;
-
-    private interface CellParser<T> {
-        T parse(String cell) throws InvalidValueException;
-    }
-
-    private final CsvTable table;
-    private final TimeParser timeParser;
-    private final BandwidthParser bandwidthParser;
+    private final Table table;
     private final RowErrors errors;
-    private final Map<String, Integer> indexesByColumn = new HashMap<>();
+    private final CellReader cells;
+    private final IntervalParser intervalParser;
+    private final BandwidthParser bandwidthParser;
     private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
 
-    ScheduleParser(CsvTable table, TimeParser timeParser, @Nullable Character decimalSeparator, RowErrors errors) {
+    ScheduleParser(Table table, TimeParser timeParser, @Nullable Character decimalSeparator, RowErrors errors) {
         this.table = table;
-        this.timeParser = timeParser;
         this.errors = errors;
-        COLUMNS.forEach(column -> indexesByColumn.put(column, table.header().findColumn(column)));
-        int gbpsIndex = table.header().findColumn("gbps");
+        this.cells = new CellReader(table, errors);
+        this.intervalParser = new IntervalParser(table.header(), cells, timeParser);
         this.bandwidthParser = new BandwidthParser(
+                table.header().getName(Column.BANDWIDTH),
                 decimalSeparator,
-                table.rows().stream()
-                        .map(row -> row.getCell(gbpsIndex))
-                        .filter(cell -> cell.length() <= MAX_CELL_LENGTH),
+                cells.streamCells(Column.BANDWIDTH),
                 table.delimiter());
     }
 
     /** Returns the rows whose cells are all readable. */
     List<ScheduleRow> parseRows() {
-        List<String> names =
-                table.header().cells().stream().map(CsvTable::normalizeName).toList();
-        for (String column : COLUMNS) {
-            if (names.lastIndexOf(CsvTable.normalizeName(column))
-                    != table.header().findColumn(column)) {
-                errors.add(table.header().number(), "the header has the column " + column + " twice");
-            }
-        }
         List<ScheduleRow> rows = new ArrayList<>();
         for (Row row : table.rows()) {
-            ScheduleRow parsedRow = parseRow(row);
+            ScheduleRow parsedRow = hasFeedCells(row) ? parseRow(row) : null;
             if (parsedRow != null) {
                 rows.add(parsedRow);
             }
         }
+        List<String> duplicates = new ArrayList<>(table.header().listDuplicateColumns());
+        duplicates.removeIf(name -> Collections.frequency(listIgnoredColumns(), name) > 1);
+        if (!duplicates.isEmpty()) {
+            errors.addFormatted(
+                    table.header().getRow().number(),
+                    "the header has the column %s twice",
+                    String.join(", ", duplicates));
+        }
         return rows;
     }
 
+    /** Returns the names of the columns that {@link #parseRows} did not read. */
     List<String> listIgnoredColumns() {
-        List<String> knownNames = COLUMNS.stream().map(CsvTable::normalizeName).toList();
-        return table.header().cells().stream()
-                .filter(name -> !name.isEmpty() && !knownNames.contains(CsvTable.normalizeName(name)))
-                .toList();
+        return cells.listIgnoredColumns();
+    }
+
+    /** Reports one error for a row in which every cell would have one. */
+    private boolean hasFeedCells(Row row) {
+        int columnCount = table.header().getRow().cells().size();
+        if (row.cells().stream().skip(columnCount).anyMatch(cell -> !cell.isEmpty())) {
+            errors.addFormatted(
+                    row.number(),
+                    "it has %d cells, but the header has %d; put a value that contains '%c' in quotes",
+                    row.cells().size(),
+                    columnCount,
+                    table.delimiter());
+            return false;
+        }
+        if (row.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1) {
+            errors.addFormatted(
+                    row.number(), "it has only one value; complete it, or remove it if it is a heading or a note");
+            return false;
+        }
+        return true;
     }
 
     private @Nullable ScheduleRow parseRow(Row row) {
-        int columnCount = table.header().cells().size();
-        if (row.cells().stream().skip(columnCount).anyMatch(cell -> !cell.isEmpty())) {
-            errors.add(
-                    row.number(),
-                    "it has %d cells, but the header has %d; put a value that contains '%c' in quotes"
-                            .formatted(row.cells().size(), columnCount, table.delimiter()));
-            return null;
+        String requestId = cells.parseCell(row, Column.REQUEST_ID, ScheduleParser::parseRequestId);
+        String source = cells.parseCell(row, Column.SOURCE, cell -> cell);
+        String destination = cells.parseCell(row, Column.DESTINATION, cell -> cell);
+        Long mbps = cells.parseCell(row, Column.BANDWIDTH, bandwidthParser::parseMbps);
+        Interval interval = intervalParser.parseInterval(row);
+        boolean backup = !cells.getCell(row, Column.BACKUP).isEmpty()
+                && Boolean.TRUE.equals(cells.parseCell(row, Column.BACKUP, ScheduleParser::parseFlag));
+        if (requestId != null && registerRequestId(row, requestId) && backup) {
+            registerRequestId(row, requestId + BookCommand.BACKUP_SUFFIX);
         }
-        String requestId = parseCell(row, "request_id", ScheduleParser::parseRequestId);
-        String source = parseCell(row, "source", cell -> cell);
-        String destination = parseCell(row, "destination", cell -> cell);
-        Long mbps = parseCell(row, "gbps", bandwidthParser::parseMbps);
-        Instant start = parseCell(row, "start", timeParser::parseTime);
-        Instant end = parseCell(row, "end", timeParser::parseTime);
-        boolean backup = Boolean.TRUE.equals(parseCell(row, "backup", ScheduleParser::parseFlag));
-        if (requestId != null) {
-            registerRequestId(row, requestId);
-            if (backup) {
-                registerRequestId(row, requestId + BookCommand.BACKUP_SUFFIX);
-            }
-        }
-        if (start != null && end != null && !end.isAfter(start)) {
-            errors.add(row.number(), "end " + end + " is not after start " + start);
+        if (interval != null && !interval.end().isAfter(interval.start())) {
+            errors.addFormatted(row.number(), "end %s is not after start %s", interval.end(), interval.start());
         }
         if (source != null && source.equals(destination)) {
-            errors.add(row.number(), "source and destination are both '" + source + "'");
+            errors.addFormatted(row.number(), "source and destination are both '%s'", source);
         }
-        return requestId == null
-                        || source == null
-                        || destination == null
-                        || mbps == null
-                        || start == null
-                        || end == null
+        return requestId == null || source == null || destination == null || mbps == null || interval == null
                 ? null
-                : new ScheduleRow(row.number(), requestId, source, destination, mbps, start, end, backup);
+                : new ScheduleRow(
+                        row.number(), requestId, source, destination, mbps, interval.start(), interval.end(), backup);
     }
 
-    private <T> @Nullable T parseCell(Row row, String column, CellParser<T> parser) {
-        String cell = row.getCell(indexesByColumn.getOrDefault(column, -1));
-        if (cell.isEmpty() && REQUIRED_COLUMNS.contains(column)) {
-            errors.add(row.number(), column + " is empty");
-        } else if (cell.length() > MAX_CELL_LENGTH) {
-            errors.add(row.number(), column + " is longer than " + MAX_CELL_LENGTH + " characters");
-        } else {
-            try {
-                return parser.parse(cell);
-            } catch (InvalidValueException failure) {
-                errors.add(row.number(), column + " '" + cell + "' " + failure.getMessage());
-            }
-        }
-        return null;
-    }
-
-    private void registerRequestId(Row row, String requestId) {
+    /** Returns whether {@code requestId} is new. */
+    private boolean registerRequestId(Row row, String requestId) {
         Long firstRowNumber = rowNumbersByRequestId.putIfAbsent(requestId, row.number());
         if (firstRowNumber != null) {
             errors.add(
                     row.number(),
+                    requestId.endsWith(BookCommand.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
                     "request_id '%s' is a duplicate of row %d; give each feed its own ID"
                             .formatted(requestId, firstRowNumber));
         } else if (!Identifiers.isValidRequestId(requestId)) {
-            errors.add(row.number(), "the backup's request ID '" + requestId + "' exceeds 128 characters");
+            errors.addFormatted(row.number(), "the backup's request ID '%s' exceeds 128 characters", requestId);
         }
+        return firstRowNumber == null;
     }
 
     private static String parseRequestId(String cell) throws InvalidValueException {
@@ -150,7 +127,7 @@ final class ScheduleParser {
     private static boolean parseFlag(String cell) throws InvalidValueException {
         return switch (cell.toLowerCase(Locale.ROOT)) {
             case "yes", "y", "true", "1", "x" -> true;
-            case "no", "n", "false", "0", "" -> false;
+            case "no", "n", "false", "0" -> false;
             default -> throw new InvalidValueException("is not yes or no");
         };
     }

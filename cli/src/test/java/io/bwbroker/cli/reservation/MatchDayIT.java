@@ -90,9 +90,11 @@ class MatchDayIT {
                         parseReservation(runCommand(0, "get pair:backup --json"))
                                 .path()))
                 .containsExactlyInAnyOrder(List.of("sa", "ad", "de", "et"), List.of("sc", "cf", "fb", "bt"));
-        assertThat(runCommand(0, "book " + writeSchedule("pair,stadium,studio,6," + times + ",no"))
+        assertThat(runCommand(2, "book " + writeSchedule("pair,stadium,studio,6," + times + ",no"))
                         .stdout())
-                .contains("1 confirmed");
+                .contains("1 confirmed, 1 changed", "s/jelvane/pair:backup is booked, but the row asks for no backup");
+        runCommand(0, "release pair:backup");
+        assertThat(runCommand(0, "book " + file).stdout()).contains("1 confirmed");
     }
 
     @Test
@@ -159,7 +161,7 @@ class MatchDayIT {
             CommandResult result = cluster.runCommand("book", file.toString(), "--timeout", "10");
 
             assertThat(result.exitCode()).isEqualTo(2);
-            assertThat(result.stdout()).contains("256 unknown, 44 not_sent", "Run the same command again");
+            assertThat(result.stdout()).contains("300 not_sent", "a did not answer", "Run the same command again");
         } finally {
             cluster.resumeNode(onlyNode);
         }

@@ -107,17 +107,16 @@ class ScheduleParserTest {
     @Test
     void rejectsFilesThatAreNotSchedules() {
         assertThatThrownBy(() -> parseRows(new byte[0], null)).hasMessageContaining("has no header row");
-        assertThatThrownBy(() -> parseRows(HEADER.replace("gbps", "mbps").getBytes(UTF_8), null))
+        assertThatThrownBy(() -> parseRows(HEADER.replace("gbps", "speed").getBytes(UTF_8), null))
                 .hasMessageContaining("the header in row 1 lacks the column gbps");
         assertThatThrownBy(() -> parseRows((HEADER + "m1,a,b,6," + TIMES + ",\"no\nm2").getBytes(UTF_8), null))
                 .hasMessageContaining("a quote that is not closed");
-        assertThatThrownBy(() -> parseRows(new byte[CsvTable.MAX_FILE_BYTES + 1], null))
+        assertThatThrownBy(() -> parseRows(new byte[Table.MAX_FILE_BYTES + 1], null))
                 .hasMessageContaining("exceeds 32 MiB");
     }
 
     private List<ScheduleRow> parseRows(byte[] content, Character decimalSeparator) throws IOException {
-        CsvTable table =
-                CsvTable.read(Files.write(directory.resolve("s.csv"), content), ScheduleParser.REQUIRED_COLUMNS);
+        Table table = Table.read(Files.write(directory.resolve("s.csv"), content), null);
         return new ScheduleParser(table, new TimeParser(null, null), decimalSeparator, errors).parseRows();
     }
 }

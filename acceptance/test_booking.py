@@ -1,0 +1,201 @@
+"""The booking commands with revised sheets, large sums, several customers and carriers that are down."""
+
+import csv
+import json
+import shutil
+import zipfile
+from contextlib import contextmanager
+from signal import SIGCONT, SIGSTOP
+
+from acceptance.case import ClusterTestCase, create_request_id
+from acceptance.cluster import run_command, signal_nodes
+from acceptance.times import format_time
+from acceptance.topology import Topology, create_domain, create_link, create_site
+
+LARGE_FEE_MICROS = 10**17
+HEADER = "request_id,source,destination,gbps,backup,start,end"
+
+
+class BookingTest(ClusterTestCase):
+    # The carrier a has no site, and comes first in cluster.json.
+    topology = Topology(
+        [
+            create_domain("a", 1, 1, 1000),
+            create_domain("b", 1, 1, 1000),
+            create_domain("c", 1, 1, 1000),
+            create_domain("d", 1, LARGE_FEE_MICROS, 0),
+        ],
+        [
+            create_link("ab", "a", "b", "a", 100_000),
+            create_link("ac", "a", "c", "a", 100_000),
+            create_link("bc", "b", "c", "b", 100_000),
+            create_link("cd", "c", "d", "c", 100_000),
+        ],
+        [
+            create_site("stadium-b", "b", 20_000),
+            create_site("stadium-c", "c"),
+            create_site("studio", "c"),
+            create_site("stadium-d", "d"),
+            create_site("studio-d", "d"),
+        ],
+    )
+    default_sites = ("stadium-b", "studio")
+
+    def setUp(self):
+        super().setUp()
+        self.request_id = create_request_id()
+
+    def assert_command(self, expected_code, *arguments, customer="jelvane"):
+        result = self.cluster.run_command(*arguments, *(("--customer", customer) if customer else ()))
+        self.assertEqual(result.returncode, expected_code, result.stdout)
+        return result.stdout
+
+    def write_sheet(self, *rows):
+        interval = f"{format_time(self.start_s)},{format_time(self.start_s + 3600)}"
+        sheet_file = self.cluster.work_directory / "sheet.csv"
+        sheet_file.write_text("\n".join([HEADER, *(f"{row},{interval}" for row in rows)]))
+        return sheet_file
+
+    def book_row(self, expected_code, cells, *options):
+        """Returns the results of a sheet with one row, whose `cells` follow the request ID."""
+        results_file = self.cluster.work_directory / "results.csv"
+        sheet_file = self.write_sheet(f"{self.request_id},{cells}")
+        self.assert_command(expected_code, "book", sheet_file, "--results", results_file, *options)
+        return list(csv.DictReader(results_file.read_text().splitlines()))
+
+    def assert_unknown_at(self, domain_id):
+        self.assert_status(self.domains[domain_id].call_until_final("GET", self.request_id), 404)
+
+    @contextmanager
+    def pause_domain(self, domain_id):
+        signal_nodes(self.cluster.list_nodes(domain_id), SIGSTOP)
+        try:
+            yield
+        finally:
+            signal_nodes(self.cluster.list_nodes(domain_id), SIGCONT)
+
+    def test_several_customers_need_the_option(self):
+        sheet_file = self.write_sheet(f"{self.request_id},stadium-b,studio,1,no")
+        feed = ("--source", "stadium-b", "--destination", "studio", "--gbps", 1, "--duration", "1h")
+        for arguments in (("book", sheet_file), ("reserve", self.request_id, *feed), ("list",), ("statement",)):
+            self.assertIn("pass --customer", self.assert_command(2, *arguments, customer=None))
+        self.assert_unknown_at("b")
+        self.assertIn("stadium-b", self.assert_command(0, "directory", customer=None))
+
+    def test_sums_exceed_64_bits(self):
+        sheet_file = self.write_sheet(*(f"large-{index},stadium-d,studio-d,1,no" for index in range(100)))
+        for _ in range(2):
+            summary = self.assert_command(0, "book", sheet_file, customer="rival")
+            self.assertIn("Total price: 10000000000000.00", summary)
+        statement = self.assert_command(0, "statement", customer="rival")
+        self.assertIn(f"TOTAL,100,{10**19},0,0,{10**19},10000000000000.00", statement)
+
+    def test_row_moved_to_another_carrier_is_not_booked_twice(self):
+        self.book_row(0, "stadium-b,studio,1,no")
+        for options in (("--dry-run",), ()):
+            [result] = self.book_row(2, "stadium-c,studio,1,no", *options)
+            self.assertEqual(result["outcome"], "changed")
+            self.assertIn("source stadium-b, not stadium-c", result["detail"])
+        with self.pause_domain("b"):
+            [result] = self.book_row(2, "stadium-c,studio,1,no", "--timeout", 4)
+        self.assertEqual(result["outcome"], "not_sent")
+        self.assertIn("b did not answer", result["detail"])
+        self.assert_unknown_at("c")
+
+        self.assert_call(200, "DELETE", self.request_id)
+        [result] = self.book_row(0, "stadium-c,studio,1,no")
+        self.assertEqual(result["reservation_id"], f"c/jelvane/{self.request_id}")
+
+    def test_released_row_is_not_confirmed(self):
+        self.book_row(0, "stadium-b,studio,1,no")
+        self.assert_call(200, "DELETE", self.request_id)
+        for options in (("--dry-run",), ()):
+            [result] = self.book_row(1, "stadium-b,studio,1,no", *options)
+            self.assertEqual((result["outcome"], result["price"]), ("released", ""))
+
+    def test_dry_run_compares_with_the_bookings(self):
+        # The primary and its backup fill the access link.
+        self.book_row(0, "stadium-b,studio,10,yes")
+        results = self.book_row(0, "stadium-b,studio,10,yes", "--dry-run")
+        self.assertEqual([result["outcome"] for result in results], ["confirmed", "confirmed"])
+        self.assert_call(200, "DELETE", f"{self.request_id}:backup")
+        [result] = self.book_row(2, "stadium-b,studio,2,no", "--dry-run")
+        self.assertEqual(result["outcome"], "changed")
+        self.assertIn("gbps 10, not 2", result["detail"])
+
+    def test_release_names_what_stays_booked(self):
+        self.book_row(0, "stadium-b,studio,1,yes")
+        self.assert_command(0, "reserve", "extra-time", "--extends", self.request_id, "--duration", "30m")
+        self.assertRegex(
+            self.assert_command(0, "get", self.request_id), r"extensions +extra-time\n +backups +\w+:backup"
+        )
+        self.assertIn(
+            f"release them too: extra-time, {self.request_id}:backup",
+            self.assert_command(0, "release", self.request_id),
+        )
+
+    def test_only_a_carrier_with_sites_must_answer(self):
+        self.book_row(0, "stadium-b,studio,1,no")
+        with self.pause_domain("a"):
+            self.assert_command(0, "get", self.request_id)
+            self.assertIn(self.request_id, self.assert_command(0, "list"))
+            self.assertIn("TOTAL", self.assert_command(0, "statement"))
+            self.assert_command(0, "reserve", create_request_id(), "--extends", self.request_id, "--duration", "5m")
+            self.book_row(0, "stadium-b,studio,1,no")
+        with self.pause_domain("d"):
+            output = self.assert_command(2, "release", self.request_id, "--timeout", 4)
+            self.assertRegex(output, f"d did not answer.* name b/jelvane/{self.request_id}")
+            self.assertIn("scheduled", self.assert_command(0, "get", f"b/jelvane/{self.request_id}"))
+
+    def test_one_directory_holds_those_of_several_carriers(self):
+        directory = self.cluster.work_directory / "carriers"
+        for domain in (self.domains["b"], self.domains["c"]):
+            (directory / domain.id).mkdir(parents=True)
+            shutil.copy(domain.ca_file, directory / domain.id / "ca.pem")
+            tokens = {"jelvane": domain.customer_tokens["jelvane"]}
+            entry = {
+                "id": domain.id,
+                "ca_file": "ca.pem",
+                "customer_tokens": tokens,
+                "nodes": [{"url": domain.urls[0]}],
+            }
+            (directory / domain.id / "cluster.json").write_text(json.dumps({"domains": [entry]}))
+        sheet_file = self.write_sheet("from-b,stadium-b,studio,1,no", "from-c,stadium-c,studio,1,no")
+        result = run_command("book", sheet_file, "--dir", directory)
+        self.assertIn("2 confirmed", result.stdout)
+
+    def test_books_a_workbook(self):
+        date = format_time(self.start_s)[:10]
+        rows = [
+            ["Request ID", "Source", "Destination", "Mbps", "Date", "Start (UTC)", "Duration"],
+            [self.request_id, "stadium-b", "studio", "1000", date, "00:00", "1h"],
+        ]
+        workbook_file = self.cluster.work_directory / "sheet.xlsx"
+        write_workbook(workbook_file, rows)
+        self.assert_command(0, "book", workbook_file)
+        self.assert_call(201, "PUT", self.request_id, self.create_body())
+
+
+def write_workbook(workbook_file, rows):
+    """Writes the smallest workbook that has the text cells `rows`."""
+    schemas = "http://schemas.openxmlformats.org"
+    relationships = f"{schemas}/officeDocument/2006/relationships"
+    namespaces = f'xmlns="{schemas}/spreadsheetml/2006/main" xmlns:r="{relationships}"'
+    content_type = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet.main+xml"
+    sheet_data = "".join(
+        "<row>" + "".join(f'<c t="inlineStr"><is><t>{cell}</t></is></c>' for cell in row) + "</row>" for row in rows
+    )
+    with zipfile.ZipFile(workbook_file, "w") as archive:
+        archive.writestr(
+            "[Content_Types].xml",
+            f'<Types><Override PartName="/xl/workbook.xml" ContentType="{content_type}"/></Types>',
+        )
+        archive.writestr(
+            "xl/workbook.xml",
+            f'<workbook {namespaces}><sheets><sheet name="Feeds" sheetId="1" r:id="s"/></sheets></workbook>',
+        )
+        archive.writestr(
+            "xl/_rels/workbook.xml.rels",
+            f'<Relationships><Relationship Id="s" Type="{relationships}/worksheet" Target="s.xml"/></Relationships>',
+        )
+        archive.writestr("xl/s.xml", f"<worksheet {namespaces}><sheetData>{sheet_data}</sheetData></worksheet>")
