@@ -133,9 +133,12 @@ class LifecycleTest(ClusterTestCase):
             )
             for name in ("source", "destination", "mbps", "path"):
                 self.assertEqual(extension[name], base[name])
-            self.assert_call(409, "PUT", create_request_id(), body)
+            second = self.assert_call(201, "PUT", create_request_id(), body)
+            self.assertEqual(second["start"], extension["end"])
+            self.assert_call(200, "DELETE", second["request_id"])
             self.assert_call(422, "PUT", extension["request_id"], body | {"duration_s": 60})
-            self.assertEqual(self.assert_call(200, "GET", base["request_id"]), base)
+            expected_base = base | {"extensions": [extension["request_id"]]}
+            self.assertEqual(self.assert_call(200, "GET", base["request_id"]), expected_base)
             self.assert_call(200, "DELETE", base["request_id"])
             self.assertEqual(self.assert_call(201, "PUT", extension["request_id"], body), extension)
             base = extension
