@@ -2,6 +2,7 @@ package io.bwbroker.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.simulation.Seeds;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.RaftGroup;
@@ -48,7 +49,7 @@ class RandomSimulationTest {
                 "simulation.seedCount", seedCountPerCore * Runtime.getRuntime().availableProcessors());
         NavigableMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
         Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
-        LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
+        Seeds.streamSeeds(firstSeed, seedCount).parallel().forEach(seed -> {
             try {
                 countOutcomes(RandomRun.run(seed, groupFactory), outcomeCounts);
             } catch (RuntimeException | AssertionError e) {
