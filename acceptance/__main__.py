@@ -1,26 +1,30 @@
-"""Runs the acceptance tests. Arguments are those of `python -m unittest`; without any, all tests run."""
+"""Runs the acceptance tests. Other arguments are those of `python -m unittest`; without any, all tests run."""
 
+import argparse
 import signal
 import sys
 import unittest
 
-from acceptance.cluster import Cluster
+from acceptance.runner import Runner
 
 
 def run_tests() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    arguments = sys.argv[1:] or ["discover"]
-    try:
-        result = unittest.main(module=None, argv=["check-acceptance", *arguments], exit=False, verbosity=2).result
-    finally:
-        # unittest skips its cleanups after KeyboardInterrupt.
-        Cluster.close_all()
-    failed_tests = {getattr(test, "test_case", test) for test, _ in result.failures + result.errors}
-    # An error in setUpClass is reported through an object that is not a TestCase and is not counted in testsRun.
-    failed_run_count = sum(isinstance(test, unittest.TestCase) for test in failed_tests)
-    passed_count = result.testsRun - failed_run_count - len(result.skipped)
-    print(f"{passed_count} passed, {len(failed_tests)} failed")
-    return 0 if passed_count and not failed_tests else 1
+    parser = argparse.ArgumentParser("check-acceptance", description=__doc__, allow_abbrev=False)
+    parser.add_argument("--jobs", type=int, default=1, metavar="N", help="run up to N clusters at a time")
+    parser.add_argument("--fail-on-skip", action="store_true", help="exit with 1 if a test is skipped")
+    options, unittest_arguments = parser.parse_known_args()
+    if options.jobs < 1:
+        parser.error(f"--jobs must be at least 1, but is {options.jobs}")
+    runner = Runner(options.jobs)
+    arguments = [parser.prog, *(unittest_arguments or ["discover"])]
+    unittest.main(module=None, argv=arguments, exit=False, testRunner=runner)
+    counts = runner.counts
+    if options.fail_on_skip and counts["skipped"]:
+        print("A test was skipped, which --fail-on-skip counts as a failure.")
+        counts["failed"] += counts.pop("skipped")
+    print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
+    return 0 if counts["passed"] and not counts["failed"] else 1
 
 
 sys.exit(run_tests())

@@ -174,6 +174,9 @@ class Cluster:
         with self.resources:
             for node in self.nodes:
                 node.kill_process()
+            if not self.nodes and self.directory.exists():
+                # An interrupted `cluster up` leaves the nodes that it has started.
+                self.run_command("cluster", "down")
         if not self.keep_directory:
             shutil.rmtree(self.work_directory)
 

@@ -18,11 +18,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The scenarios run concurrently only if JUnit's parallel execution is enabled, as in {@code .ci/run}. */
+@Execution(ExecutionMode.CONCURRENT)
 class ChaosIT {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final String PRESET = CORE_COUNT >= 8 ? "medium" : "small";
@@ -51,6 +56,7 @@ class ChaosIT {
     }
 
     @Test
+    @Tag("full-scale")
     void survivesLeaderKillAtFullScale() throws Exception {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -116,6 +122,6 @@ class ChaosIT {
                 .isZero();
         assertThat(report.at("/audit/clean").asBoolean()).isTrue();
         assertThat(report.at("/audit/confirmed_count").asLong()).isPositive();
-        System.out.println(scenario + " " + report.get("figures"));
+        System.out.println(scenario + " elapsed_s=" + report.get("elapsed_s") + " " + report.get("figures"));
     }
 }
