@@ -85,7 +85,15 @@ record Scenario(String name, String description, @Nullable Federation topology, 
             new Scenario(
                     "rolled-back-disk-worst-case",
                     "Of the two nodes that hold a confirmation, one is rolled back and the other killed",
-                    run -> new ReplicaFaults(run).loseOneOfTwoCopies(true)));
+                    run -> new ReplicaFaults(run).loseOneOfTwoCopies(true)),
+            new Scenario(
+                    "domain-clocks-ahead",
+                    "All clocks of a transit domain are 6 days ahead across a pruning, and are then corrected",
+                    DomainClockFaults::advanceTransitClocks),
+            new Scenario(
+                    "origin-clocks-behind",
+                    "All clocks of an origin are 6 hours behind, and are then corrected",
+                    DomainClockFaults::delayOriginClocks));
 
     /** Runs load and faults on a serving cluster, and returns once both have ended. */
     interface Script {

@@ -39,6 +39,7 @@ final class ScenarioRun implements AutoCloseable {
 
     private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(2);
     private static final int MIN_PROFILE_SIZE = 100;
+    private static final int MAX_START_ERROR_S = 60;
 
     final LocalCluster cluster;
     final Connection connection;
@@ -141,6 +142,21 @@ final class ScenarioRun implements AutoCloseable {
         Thread.sleep(duration);
         Instant now = Instant.now();
         Polling.waitUntil("the feeds sent during the fault are answered", () -> !workload.hasOpenFeedSentBefore(now));
+    }
+
+    /** Waits until {@code count} more feeds are confirmed whose path includes {@code domain}. */
+    void awaitConfirmations(String domain, int count) throws InterruptedException {
+        TrafficProfile profile = Objects.requireNonNull(load).workload().getProfile();
+        int expectedCount = profile.countReservations(domain) + count;
+        Polling.waitUntil(
+                count + " more feeds through domain " + domain + " are confirmed",
+                () -> profile.countReservations(domain) >= expectedCount);
+    }
+
+    void requireCorrectDefaultStarts() {
+        long errorS = Objects.requireNonNull(load).workload().getMaxStartErrorS();
+        addFigure("start_error_s", errorS);
+        requireCondition(errorS <= MAX_START_ERROR_S, "a default start followed the wrong clock");
     }
 
     /** As {@link #finishLoad}, for faults that may delay a request but must not refuse it. */

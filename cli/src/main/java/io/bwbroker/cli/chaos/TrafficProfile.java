@@ -40,6 +40,24 @@ final class TrafficProfile {
         return sortByCount(origins);
     }
 
+    /** Counts the feeds whose path includes {@code domain}. */
+    synchronized int countReservations(String domain) {
+        return domains.count(domain);
+    }
+
+    synchronized String getBusiestOrigin() {
+        return findMostFrequent(origins);
+    }
+
+    /** Returns the busiest domain that is not the origin of any feed, and forwards feeds to another domain. */
+    synchronized String getBusiestTransitDomain() {
+        return sortByCount(domains).stream()
+                .filter(domain -> !origins.contains(domain)
+                        && borders.stream().anyMatch(border -> border.getFirst().equals(domain)))
+                .findFirst()
+                .orElseThrow(() -> ScenarioException.createSkip("needs a transit domain that is not an origin"));
+    }
+
     /** Returns the upstream and the downstream domain. */
     synchronized List<String> getBusiestBorder() {
         return findMostFrequent(borders);
