@@ -1,0 +1,182 @@
+"""Writes ARCHIVE_FILE with a checkout of the release 92ab653. It needs OpenSSL, and takes 11 minutes.
+
+    python3 -m acceptance.create_release_data CHECKOUT/bwbroker
+"""
+
+import json
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+from signal import SIGKILL, SIGSTOP
+
+from acceptance.cluster import signal_nodes
+from acceptance.release_data import ARCHIVE_FILE, CREATION_TIME_S, HOSTS, PORTS, TOPOLOGY, ReleaseCluster, create_body
+from acceptance.times import DAY_S, format_time
+from acceptance.topology import Json
+
+HORIZON_INTERVAL_S = 600
+CA_CONFIG = """
+[ca]
+default_ca = authority
+[authority]
+database = index.txt
+new_certs_dir = .
+rand_serial = yes
+default_md = sha256
+policy = policy
+x509_extensions = extensions
+[policy]
+commonName = supplied
+[extensions]
+basicConstraints = critical, CA:true, pathlen:0
+keyUsage = critical, keyCertSign, cRLSign
+subjectKeyIdentifier = hash
+"""
+MIDDLE_TERMS = {
+    "pricing": {
+        "setup_fee_micros": 3_000_000,
+        "micros_per_gbps_hour": 700_000,
+        "time_zone": "Europe/Madrid",
+        "rates": [{"neighbour": "north", "from": "14:00", "to": "23:00", "micros_per_gbps_hour": 1_400_001}],
+    },
+    "admission": {"max_request_mbps": 9000, "rules": [{"name": "no-4242", "expression": "mbps != 4242"}]},
+    "refund_tiers": [{"min_notice_s": 3 * DAY_S, "refund_percent": 100}, {"min_notice_s": 0, "refund_percent": 50}],
+}
+# Later releases reject both the missing prices and the rule, which exhausts the heap of 92ab653.
+SOUTH_TERMS = {
+    "admission": {"rules": [{"name": "doubling", "expression": "size([customer]" + ".map(s, s + s)" * 40 + ") > 0"}]}
+}
+
+
+def replace_authority(cluster: ReleaseCluster, domain_id: str) -> None:
+    """Gives a domain that has never run a CA that is valid from 2020 to 9999."""
+    directory = cluster.directory / "domains" / domain_id
+    old_pem = (directory / "ca.pem").read_text()
+    (cluster.work_directory / "ca.conf").write_text(CA_CONFIG)
+    (cluster.work_directory / "index.txt").write_text("")
+    for arguments in (
+        f"req -new -key {directory}/ca.key -subj /CN={domain_id} -out ca.csr",
+        f"ca -batch -notext -selfsign -config ca.conf -keyfile {directory}/ca.key -in ca.csr -out {directory}/ca.pem"
+        " -startdate 20200101000000Z -enddate 99991231235959Z",
+    ):
+        subprocess.run(["openssl", *arguments.split()], cwd=cluster.work_directory, check=True, capture_output=True)
+    new_pem = (directory / "ca.pem").read_text()
+    for file in directory.glob("nodes/*/ca.pem"):
+        file.write_text(new_pem)
+    for file in cluster.directory.glob("domains/*/nodes/*/bootstrap.json"):
+        file.write_text(file.read_text().replace(json.dumps(old_pem), json.dumps(new_pem)))
+
+
+def book_reservations(cluster: ReleaseCluster, prefix: str, day: int) -> list[Json]:
+    """Fills middle-south on `day`, and releases a reservation on the next. Returns the requests with their statuses."""
+    requests: list[Json] = []
+
+    def book(name: str, expected_status: int, body: Json, origin: str = "north", customer: str = "jelvane") -> None:
+        request_id = f"{prefix}-{name}"
+        response = cluster.domains[origin].call_until_final("PUT", request_id, body, customer=customer)
+        assert response.status == expected_status, response
+        requests.append(
+            {"origin": origin, "customer": customer, "request_id": request_id, "body": body, "status": expected_status}
+        )
+
+    book("first", 201, create_body(day, 8000))
+    book("second", 201, create_body(day, 8000, path=["north-middle", "middle-south"]), customer="rival")
+    book("reverse", 201, create_body(day, 3000, source="studio", destination="stadium"), origin="south")
+    book("extension", 201, {"extends": f"{prefix}-first", "duration_s": 1800})
+    book("full", 409, create_body(day, 1001))
+    book("large", 409, create_body(day, 9001))
+    book("rule", 409, create_body(day + 1, 4242))
+    book("price", 409, create_body(day + 1, 1000, max_price_micros=1))
+    book("backup", 409, create_body(day + 1, 1000, diverse_from=f"{prefix}-first"))
+    book("released", 201, create_body(day + 1, 5000))
+    book("active", 201, create_body(0, 200, duration_s=DAY_S))
+    assert cluster.domains["north"].call_until_final("DELETE", f"{prefix}-released").status == 200
+    return requests
+
+
+def change_configuration(cluster: ReleaseCluster, prefix: str, day: int) -> Json:
+    """Adds a window on `day`, a site and tokens. Returns the status that each new token gets."""
+    window = {
+        "start": format_time(CREATION_TIME_S + day * DAY_S),
+        "end": format_time(CREATION_TIME_S + (day + 1) * DAY_S),
+    }
+    cluster.call_operator(
+        "north", "PUT", f"maintenance/{prefix}", window | {"link": "north-middle", "capacity_mbps": 500}
+    )
+    cluster.call_operator("north", "PATCH", "links/stadium", {"capacity_mbps": 50_000 + day})
+    cluster.call_operator("south", "PUT", f"sites/{prefix}-studio", {"capacity_mbps": 10_000})
+    cluster.call_operator("north", "PUT", "descriptors/south", cluster.call_operator("south", "GET", "descriptor"))
+    valid, revoked = (
+        cluster.call_operator("north", "POST", "tokens", {"id": f"{prefix}-{name}", "customer": "jelvane"})
+        for name in ("valid", "revoked")
+    )
+    cluster.call_operator("north", "DELETE", f"tokens/{revoked['id']}")
+    return {valid["token"]: 200, revoked["token"]: 401}
+
+
+def store_data(cluster: ReleaseCluster) -> Json:
+    """Returns the release's answers. A clean stop puts the first part into the store; the rest is only in the log."""
+    cluster.check_command(
+        "cluster", "init", "--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", PORTS[0]
+    )
+    for domain_id in TOPOLOGY.domains_by_id:
+        replace_authority(cluster, domain_id)
+    cluster.renew_certificates()
+    cluster.start_nodes()
+    cluster.call_operator("middle", "PUT", "terms", MIDDLE_TERMS)
+    ended = cluster.domains["north"].call_until_final(
+        "PUT", "ended", create_body(0, 100, duration_s=HORIZON_INTERVAL_S)
+    )
+    assert ended.status == 201, ended
+    requests = book_reservations(cluster, "stored", 1)
+    token_statuses = change_configuration(cluster, "stored", 3)
+    # Each leader logs a pruning horizon meanwhile.
+    time.sleep(HORIZON_INTERVAL_S + 5)
+    cluster.check_command("reconcile")
+    cluster.check_command("cluster", "down")
+
+    cluster.start_nodes()
+    requests += book_reservations(cluster, "logged", 4)
+    token_statuses |= change_configuration(cluster, "logged", 6)
+    cluster.call_operator("south", "PUT", "terms", SOUTH_TERMS)
+    domains = {domain_id: cluster.read_answers(domain_id) for domain_id in cluster.domains}
+
+    north = cluster.domains["north"]
+    signal_nodes(cluster.list_nodes("south"), SIGSTOP)
+    north.call_once("PUT", "undecided", create_body(20, 1), timeout_s=0.3)
+    assert north.read_listing("holds") and cluster.domains["middle"].read_listing("holds")
+    backup = north.send_request("GET", "/v1/domain/backup", north.operator_token)
+    signal_nodes(cluster.nodes, SIGKILL)
+    (cluster.directory / "north.backup").write_text(backup.text)
+    return {"requests": requests, "token_statuses": token_statuses, "domains": domains}
+
+
+def write_archive(cluster: ReleaseCluster) -> None:
+    """Omits the paths of this machine, which `cluster up` derives anew."""
+    manifest_file = cluster.directory / "cluster.json"
+    manifest = json.loads(manifest_file.read_text().replace(str(cluster.directory), ""))
+    for domain in manifest["domains"]:
+        for node in domain["nodes"]:
+            node["command"] = ["java"]
+    manifest_file.write_text(json.dumps(manifest))
+    ARCHIVE_FILE.parent.mkdir(exist_ok=True)
+    with tarfile.open(ARCHIVE_FILE, "w:xz") as archive:
+        omitted_names = ("node.log", "node.pid")
+        archive.add(
+            cluster.directory, "cluster", filter=lambda entry: None if entry.name.endswith(omitted_names) else entry
+        )
+
+
+def create_archive(launcher: Path) -> None:
+    cluster = ReleaseCluster(CREATION_TIME_S, launcher)
+    try:
+        (cluster.directory / "answers.json").write_text(json.dumps(store_data(cluster), indent=1))
+        write_archive(cluster)
+    finally:
+        cluster.close()
+
+
+if __name__ == "__main__":
+    create_archive(Path(sys.argv[1]).resolve())

@@ -1,0 +1,120 @@
+"""Today's nodes open the data directories and the backup that the release 92ab653 wrote."""
+
+import json
+import tarfile
+import unittest
+from unittest import mock
+
+from acceptance import second_customer
+from acceptance.release_data import ARCHIVE_FILE, CREATION_TIME_S, TOPOLOGY, ReleaseCluster, create_body
+from acceptance.times import HOUR_S, wait_until
+
+# The origin had not decided this request when the nodes were killed, so it is in none of the recorded answers.
+UNDECIDED_ID = "north/jelvane/undecided"
+
+
+def select_fields(actual, expected):
+    """Returns `actual` without the fields that `expected` lacks, since a release may add fields."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {name: select_fields(actual[name], value) for name, value in expected.items() if name in actual}
+    if isinstance(actual, list) and isinstance(expected, list):
+        return [select_fields(*pair) for pair in zip(actual, expected)] + actual[len(expected) :]
+    return actual
+
+
+class UpgradeTest(unittest.TestCase):
+    maxDiff = None
+
+    def setUp(self):
+        self.cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
+        self.addCleanup(self.cluster.close)
+        with tarfile.open(ARCHIVE_FILE) as archive:
+            archive.extractall(self.cluster.work_directory)
+        self.recorded = json.loads((self.cluster.directory / "answers.json").read_text())
+        self.domains = self.cluster.domains
+        self.cluster.renew_certificates()
+
+    def assert_call(self, expected_status, method, request_id, body=None, origin="north", **options):
+        response = self.domains[origin].call_until_final(method, request_id, body, **options)
+        self.assertEqual(response.status, expected_status, response.text)
+        return response.body
+
+    def assert_refused(self, request_id, body, **expected):
+        refusal = self.assert_call(409, "PUT", request_id, body)["refusal"]
+        self.assertEqual(select_fields(refusal, expected), expected)
+
+    def assert_recorded_answers(self, restored_domain_id=None):
+        for domain in self.domains.values():
+            wait_until(f"domain={domain.id} resolves its holds", lambda: not domain.read_listing("holds"))
+        for domain_id, recorded in self.recorded["domains"].items():
+            answers = self.cluster.read_answers(domain_id)
+            for name in ("decisions", "reservations"):
+                answers[name] = [line for line in answers[name] if line["reservation_id"] != UNDECIDED_ID]
+            if domain_id == restored_domain_id:
+                del answers["changes"][len(recorded["changes"]) :]
+            for name, expected in recorded.items():
+                with self.subTest(domain=domain_id, answer=name):
+                    self.assertEqual(select_fields(answers[name], expected), expected)
+
+    def assert_retries_and_tokens(self):
+        for request in self.recorded["requests"]:
+            origin, customer, request_id = request["origin"], request["customer"], request["request_id"]
+            documents = {line["reservation_id"]: line for line in self.recorded["domains"][origin]["reservations"]}
+            expected = documents[f"{origin}/{customer}/{request_id}"]
+            for status, method, body in ((request["status"], "PUT", request["body"]), (200, "GET", None)):
+                actual = self.assert_call(status, method, request_id, body, origin, customer=customer)
+                self.assertEqual(select_fields(actual, expected), expected)
+            self.assert_call(422, "PUT", request_id, request["body"] | {"duration_s": 1}, origin, customer=customer)
+        self.assert_call(409, "PUT", "undecided", create_body(20, 1))
+        for token, status in self.recorded["token_statuses"].items():
+            self.assertEqual(self.domains["north"].send_request("GET", "/v1/directory", token).status, status)
+
+    def remove_stored_rule(self):
+        """The rule would exhaust the heap if it were evaluated."""
+        start_offset_s = second_customer.START_OFFSET_S + self.cluster.clock_offset_s
+        with (
+            mock.patch.object(second_customer, "START_OFFSET_S", start_offset_s),
+            second_customer.run_second_customer(self.cluster, "stadium", "hub"),
+        ):
+            self.assert_refused("doubled", create_body(10, 1), reason="policy", domain="south", rule="doubling")
+            terms_file = self.cluster.work_directory / "terms.json"
+            terms_file.write_text(json.dumps({"pricing": TOPOLOGY.domains_by_id["south"]["pricing"]}))
+            self.cluster.check_command("carrier", "terms", "set", terms_file, "--domain", "south")
+
+    def assert_further_bookings(self):
+        for prefix, day in (("stored", 1), ("logged", 4)):
+            self.assert_refused(f"{prefix}-over", create_body(day, 1001), reason="capacity", link="middle-south")
+            self.assert_refused(f"{prefix}-window", create_body(day + 2, 501), reason="capacity", link="north-middle")
+            self.assert_call(201, "PUT", f"{prefix}-rest", create_body(day, 1000))
+            self.assert_call(200, "DELETE", f"{prefix}-second", customer="rival")
+            again = self.assert_call(201, "PUT", f"{prefix}-again", create_body(day, 8000))
+            self.assertEqual(again["hops"], self.assert_call(200, "GET", f"{prefix}-first")["hops"])
+            extension = self.assert_call(200, "GET", f"{prefix}-extension")
+            later = self.assert_call(201, "PUT", f"{prefix}-later", {"extends": f"{prefix}-first", "duration_s": 60})
+            self.assertEqual(later["start"], extension["end"])
+        # The refund tiers of middle give half for a day's notice, and all for four days'.
+        credits = {
+            line["reservation_id"]: line["amount_micros"] for line in self.domains["middle"].read_listing("credits")
+        }
+        self.assertEqual(credits["north/rival/stored-second"], 8_400_004)
+        self.assertEqual(credits["north/rival/logged-second"], 16_800_008)
+        self.cluster.call_operator("north", "PUT", "descriptors/south", self.recorded["domains"]["south"]["descriptor"])
+        self.cluster.check_command("audit")
+        self.cluster.check_command("reconcile")
+
+    def test_data_directories(self):
+        self.cluster.start_nodes()
+        self.assert_recorded_answers()
+        self.assert_retries_and_tokens()
+        self.remove_stored_rule()
+        self.assert_further_bookings()
+
+    def test_backup(self):
+        backup_file = self.cluster.directory / "north.backup"
+        self.cluster.check_command("carrier", "restore", backup_file, "--replace-data", "--domain", "north")
+        self.cluster.start_nodes()
+        self.cluster.check_command("carrier", "resume", "--domain", "north")
+        self.assert_recorded_answers(restored_domain_id="north")
+        self.assert_retries_and_tokens()
+        self.remove_stored_rule()
+        self.assert_further_bookings()
