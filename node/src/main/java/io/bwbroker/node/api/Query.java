@@ -22,7 +22,7 @@ public final class Query {
         }
     }
 
-    public void rejectUnknownParameters(List<String> knownNames) {
+    void checkNames(List<String> knownNames) {
         parameters.forEach((name, values) -> {
             if (!knownNames.contains(name)) {
                 throw new InvalidInputException(

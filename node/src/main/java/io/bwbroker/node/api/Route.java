@@ -25,7 +25,7 @@ public record Route(
         int maxBodyBytes,
         Consumer<Call> handler) {
     public enum Access {
-        /** Needs no token, and is answered by the called node. */
+        /** Needs no token, and is answered by the called node. Callers share responses, so it takes no parameter. */
         PUBLIC,
         ANY_TOKEN,
         CUSTOMER,
@@ -65,6 +65,9 @@ public record Route(
     void checkRequest(Exchange exchange) {
         if (maxBodyBytes == 0 && exchange.getBody().length > 0) {
             throw new InvalidInputException("body", "must be empty for " + method + " " + pattern);
+        }
+        if (exchange.getUri().indexOf('?') >= 0) {
+            new Query(exchange.getUri()).checkNames(queryParameters);
         }
     }
 }

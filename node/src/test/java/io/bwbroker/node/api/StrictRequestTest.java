@@ -15,9 +15,39 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No route ignores a part of a request. Node 0 leads, and node 1 forwards. */
 class StrictRequestTest extends DomainFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void everyRouteRejectsUnknownAndRepeatedParametersAndUnexpectedBody(int nodeIndex) throws Exception {
+        startDomain(2);
+        ApiClient customer = domain.createClient(nodeIndex, HTTP_2, CUSTOMER_TOKEN);
+        customer.reserve("r", BODY).expectJson(201);
+
+        for (Route route : domain.nodes.getFirst().server.getRoutes().listRoutes()) {
+            ApiClient client = route.access() == Access.OPERATOR ? customer.withToken(OPERATOR_TOKEN) : customer;
+            String path = route.pattern().replaceAll("\\{\\w+}", "r");
+            client.send(route.method(), path + "?dry_run=true", "").expectInvalid("dry_run");
+            client.send(route.method(), path + "?dry_run", "").expectInvalid("dry_run");
+            for (String name : route.queryParameters()) {
+                client.send(route.method(), "%s?%s=&%s=".formatted(path, name, name), "")
+                        .expectInvalid(name);
+            }
+            if (route.method().equals("GET") || route.method().equals("DELETE")) {
+                client.send(route.method(), path, "{}").expectInvalid("body");
+            }
+        }
+
+        assertThat(customer.get("/v1/reservations/r")
+                        .expectJson(200)
+                        .get("state")
+                        .asText())
+                .isEqualTo("active");
+        assertThat(domain.nodes.getFirst().transferCount).hasValue(0);
+    }
+
     @Test
     void filtersHoldsAndAllocationsByLink() throws Exception {
         startDomain(1);

@@ -19,8 +19,6 @@ public record ReservationQuery(
     private static final int MAX_LIMIT = 1_000;
 
     public static ReservationQuery parse(Query query) {
-        query.rejectUnknownParameters(
-                List.of("after", "limit", "outcome", "state", "source", "destination", "from", "to"));
         return new ReservationQuery(
                 query.getString("after"),
                 query.getInteger("limit", 1, MAX_LIMIT, DEFAULT_LIMIT),
