@@ -21,6 +21,7 @@ import io.bwbroker.node.replication.ReplicaStorage;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.DomainConfig;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +54,8 @@ final class Node {
     private final Consumer<Throwable> fatalErrorHandler;
     private final ManualIoEventLoop eventLoop =
             new ManualIoEventLoop(Thread.currentThread(), Transports.createIoHandlerFactory());
-    private final Executor worker = createWorker();
+    private final EventLoop edgeLoop = Transports.createEdgeLoop();
+    private final Executor worker = createWorker("worker-");
     private final ReplicaDirectory directory;
     private final PeerNetwork peers;
     private final NodeEnvironment environment;
@@ -72,7 +74,7 @@ final class Node {
         NodeIdentity identity = NodeIdentity.load(config);
         directory = ReplicaDirectory.open(config.dataDir(), config.members().size(), this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
-        peers = new PeerNetwork(config, identity, eventLoop, worker);
+        peers = new PeerNetwork(config, identity, eventLoop, edgeLoop, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);
         FaultInjection faults = FaultInjection.fromProperties(properties);
         environment = new NodeEnvironment(peers, faults, eventLoop, worker);
@@ -102,12 +104,15 @@ final class Node {
                 config,
                 identity,
                 eventLoop,
-                worker,
+                edgeLoop,
+                // Callers decide how much work these threads get, so replication does not share them.
+                createWorker("api-worker-"),
                 broker,
                 storage.store(),
                 replica,
                 peers.getNeighbours(),
                 fatalErrorHandler));
+        environment.setConfigListener(api::onConfigChanged);
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/long-life.md.
         if (new NodeSettings(properties).readBoolean("trimHeap", false)) {
@@ -203,10 +208,7 @@ final class Node {
     }
 
     private void awaitBind(ChannelFuture bind, int port) throws IOException {
-        while (!bind.isDone()) {
-            eventLoop.runNow();
-        }
-        if (!bind.isSuccess()) {
+        if (!bind.awaitUninterruptibly().isSuccess()) {
             throw new IOException(
                     "cannot listen on " + config.getListenHost() + ":" + port + ": "
                             + bind.cause().getMessage(),
@@ -225,14 +227,14 @@ final class Node {
         });
     }
 
-    private static Executor createWorker() {
+    private static Executor createWorker(String namePrefix) {
         ThreadPoolExecutor worker = new ThreadPoolExecutor(
                 WORKER_THREAD_COUNT,
                 WORKER_THREAD_COUNT,
                 60,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("worker-", 1).factory());
+                Thread.ofPlatform().daemon().name(namePrefix, 1).factory());
         worker.allowCoreThreadTimeOut(true);
         return worker;
     }

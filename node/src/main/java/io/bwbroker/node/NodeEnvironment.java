@@ -28,6 +28,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private final long startNanos = System.nanoTime();
     private Directory directory = Directory.getDefaultInstance();
     private @Nullable Replica replica;
+    private Runnable configListener = () -> {};
 
     NodeEnvironment(PeerNetwork peers, FaultInjection faults, EventLoop eventLoop, Executor worker) {
         this.peers = peers;
@@ -40,6 +41,10 @@ final class NodeEnvironment implements BrokerEnvironment {
     /** The replica is constructed after the broker, which it drives. */
     void setReplica(Replica newReplica) {
         replica = newReplica;
+    }
+
+    void setConfigListener(Runnable listener) {
+        configListener = listener;
     }
 
     @Override
@@ -82,6 +87,7 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public void onConfigCommitted(DomainConfig config) {
+        configListener.run();
         if (!config.getDirectory().equals(directory)) {
             directory = config.getDirectory();
             peers.setDirectory(directory);

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * The parts of a node that the HTTP API uses.
  *
  * @param eventLoop the state thread
+ * @param edgeLoop serves each connection until it has shown a valid token
  * @param worker runs store scans and other blocking work
  * @param fatalErrorHandler receives any exception that the broker throws, and must stop the node
  */
@@ -21,6 +22,7 @@ public record ApiContext(
         NodeConfig config,
         NodeIdentity identity,
         EventLoop eventLoop,
+        EventLoop edgeLoop,
         Executor worker,
         BrokerService broker,
         ReplicaStore store,

@@ -1,5 +1,7 @@
 package io.bwbroker.node.api;
 
+import io.bwbroker.node.network.DescriptorBudget;
+
 /**
  * The bounds on the time and memory that clients can take from a node.
  *
@@ -8,7 +10,8 @@ package io.bwbroker.node.api;
  * @param idleTimeoutMs for a connection without a request
  * @param leaderTimeoutMs for a call that waits for a reachable leader
  * @param listingTimeoutMs for a whole listing, which pins a store snapshot
- * @param maxBufferedBytes of requests and unsent responses, over all connections
+ * @param maxBufferedBytes of requests and unsent responses, over all authenticated connections; the others
+ *     share an eighth of that
  * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call
  * @param maxListingCount of unfinished listings of one caller
  */
@@ -32,6 +35,14 @@ public record ApiLimits(
     public static final int MAX_ACCEPT_BYTES = 2 << 10;
     public static final int MAX_STREAM_COUNT = 16_384;
 
-    public static final ApiLimits DEFAULT =
-            new ApiLimits(10_000, 30_000, 600_000, 5_000, 900_000, 4_096, 48 << 20, MAX_STREAM_COUNT, 64);
+    public static final ApiLimits DEFAULT = new ApiLimits(
+            10_000,
+            30_000,
+            600_000,
+            5_000,
+            900_000,
+            DescriptorBudget.getMaxApiConnectionCount(),
+            48 << 20,
+            MAX_STREAM_COUNT,
+            64);
 }

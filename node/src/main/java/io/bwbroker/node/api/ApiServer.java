@@ -1,5 +1,6 @@
 package io.bwbroker.node.api;
 
+import io.bwbroker.node.api.http.ConnectionAcceptor;
 import io.bwbroker.node.api.http.ConnectionSet;
 import io.bwbroker.node.api.listing.Listings;
 import io.bwbroker.node.api.metrics.ApiCounters;
@@ -11,7 +12,6 @@ import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.reconcile.ReconciliationRoutes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTPS API of a node. Create and use it on the state thread, or before that thread runs its loop. */
@@ -20,6 +20,7 @@ public final class ApiServer implements AutoCloseable {
     private final RouteTable routes = new RouteTable();
     private final Dispatcher dispatcher;
     private final ConnectionSet connections;
+    private final ConnectionSet edgeConnections;
     private @Nullable Channel listener;
 
     public ApiServer(ApiContext context) {
@@ -36,7 +37,12 @@ public final class ApiServer implements AutoCloseable {
         new ConfigRoutes(context).addTo(routes);
         new ReconciliationRoutes(context, listings).addTo(routes);
         dispatcher = new Dispatcher(context, limits, routes, counters);
-        connections = new ConnectionSet(context.eventLoop(), limits, dispatcher);
+        connections = new ConnectionSet(context.eventLoop(), limits, limits.maxBufferedBytes(), dispatcher);
+        edgeConnections = new ConnectionSet(
+                context.edgeLoop(),
+                limits,
+                limits.maxBufferedBytes() / 8,
+                new EdgeHandler(context, routes, counters, dispatcher, connections));
     }
 
     /** Returns the table to which other packages add their routes. */
@@ -47,13 +53,10 @@ public final class ApiServer implements AutoCloseable {
     /** Listens on the node's API port. The result fails if the port is in use. */
     public ChannelFuture bind() {
         context.replica().addStatusListener(_ -> context.eventLoop().execute(dispatcher::onStatusChanged));
-        ChannelFuture result = Transports.createServerBootstrap(context.eventLoop())
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        connections.accept(channel, context.identity().getApiServerContext());
-                    }
-                })
+        onConfigChanged();
+        ChannelFuture result = Transports.createServerBootstrap(context.edgeLoop())
+                .childHandler(
+                        new ConnectionAcceptor(edgeConnections, connections, context.identity()::getApiServerContext))
                 .bind(
                         context.config().getListenHost(),
                         context.config().getLocalMember().apiPort());
@@ -61,13 +64,19 @@ public final class ApiServer implements AutoCloseable {
         return result;
     }
 
+    /** Must follow each change of the domain's configuration. It may be called from a callback of the broker. */
+    public void onConfigChanged() {
+        context.eventLoop().execute(dispatcher::publishView);
+    }
+
     /** Closes the port and all connections. Setups that have begun continue in the broker. */
     @Override
     public void close() {
         if (listener != null) {
-            listener.close();
+            listener.close().awaitUninterruptibly();
         }
         dispatcher.close();
         connections.close();
+        context.edgeLoop().execute(edgeConnections::close);
     }
 }

@@ -1,6 +1,7 @@
 package io.bwbroker.node.api;
 
 import io.bwbroker.core.config.Tokens;
+import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.netty.util.AsciiString;
@@ -22,14 +23,19 @@ final class Authenticator {
     private final List<VerifiedHeader> verifiedHeaders = new ArrayList<>();
     private @Nullable DomainConfig indexedConfig;
 
-    static boolean isBearer(AsciiString authorization) {
-        return authorization.length() <= ApiLimits.MAX_AUTHORIZATION_BYTES
+    static boolean isBearer(@Nullable AsciiString authorization) {
+        return authorization != null
+                && authorization.length() <= ApiLimits.MAX_AUTHORIZATION_BYTES
                 && authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length());
     }
 
-    /** {@code authorization} must satisfy {@link #isBearer}. A new {@code config} drops all cached results. */
+    /** A new {@code config} drops all cached results. */
     @Nullable
-    Credential findCredential(DomainConfig config, AsciiString authorization) {
+    Credential findCredential(Exchange exchange, DomainConfig config) {
+        AsciiString authorization = exchange.getAuthorization();
+        if (authorization == null || !isBearer(authorization)) {
+            return null;
+        }
         if (config != indexedConfig) {
             indexedConfig = config;
             verifiedHeaders.clear();

@@ -4,6 +4,7 @@ import io.bwbroker.core.DomainView;
 import io.bwbroker.core.Reply;
 import io.bwbroker.node.api.Route.Access;
 import io.bwbroker.node.api.forwarding.Forwarder;
+import io.bwbroker.node.api.http.ClientExchange;
 import io.bwbroker.node.api.http.ConnectionSet;
 import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.node.api.http.Response;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits requests, and runs each on this node, forwards it to the leader, or holds it until there is a leader. */
 final class Dispatcher implements ConnectionSet.Handler {
+    /** What the edge loop knows of the state. It decides only where a connection is served, never what a call may do. */
+    record PublishedView(DomainConfig config, @Nullable AsciiString leaderUrl) {}
+
     private record HeldCall(Call call, Response failure) {}
 
     private record CachedProblem(Reply.Failure<?> failure, Response response) {}
@@ -32,7 +36,6 @@ final class Dispatcher implements ConnectionSet.Handler {
     /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
     private static final class Problems {
         static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
-        static final Response NO_TOKEN = Response.createProblem(401, "send the header Authorization: Bearer TOKEN");
         static final Response UNKNOWN_TOKEN = Response.createProblem(401, "the token is not valid in this domain");
         static final Response NO_LEADER = Response.createProblem(503, "the domain has no reachable leader");
     }
@@ -44,6 +47,7 @@ final class Dispatcher implements ConnectionSet.Handler {
     private final LeaderLocator leaderLocator;
     private final Forwarder forwarder;
     private final Authenticator authenticator = new Authenticator();
+    private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
     private List<HeldCall> heldCalls = new ArrayList<>();
     private @Nullable CachedProblem lastProblem;
     private boolean retryScheduled;
@@ -60,18 +64,17 @@ final class Dispatcher implements ConnectionSet.Handler {
     }
 
     @Override
-    public void handleRequest(Exchange exchange) {
-        RouteTable.Match match = routes.findMatch(exchange);
-        AsciiString authorization = exchange.getAuthorization();
-        if (exchange.getUri().length() > ApiLimits.MAX_TARGET_BYTES) {
-            exchange.respond(
-                    Response.createProblem(414, "the path and query exceed " + ApiLimits.MAX_TARGET_BYTES + " bytes"));
-        } else if (match == null) {
-            exchange.respond(describeMissingRoute(exchange.getMethod(), RouteTable.getPath(exchange)));
-        } else if (match.route().access() == Access.PUBLIC) {
+    public void handleRequest(ClientExchange exchange) {
+        dispatchRequest(exchange);
+    }
+
+    void dispatchRequest(Exchange exchange) {
+        RouteTable.Match match = routes.screenRequest(exchange);
+        if (match == null) {
+            return;
+        }
+        if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match).runHandler(Credential.getDefaultInstance());
-        } else if (authorization == null || !Authenticator.isBearer(authorization)) {
-            exchange.respond(Problems.NO_TOKEN);
         } else if (callWeight >= limits.maxCallCount()) {
             exchange.respond(Problems.OVERLOADED);
         } else {
@@ -79,11 +82,21 @@ final class Dispatcher implements ConnectionSet.Handler {
         }
     }
 
+    /** Any thread may call this method. */
+    PublishedView getPublishedView() {
+        return publishedView;
+    }
+
+    void publishView() {
+        publishedView = new PublishedView(context.broker().getLocalView().getConfig(), leaderLocator.findLeaderUrl());
+    }
+
     @Override
     public int getMaxBodyBytes(Exchange exchange) {
         return routes.getMaxBodyBytes(
                 exchange,
-                findCredential(exchange, context.broker().getLocalView().getConfig()));
+                authenticator.findCredential(
+                        exchange, context.broker().getLocalView().getConfig()));
     }
 
     @Override
@@ -103,6 +116,7 @@ final class Dispatcher implements ConnectionSet.Handler {
 
     /** Must run in a task of its own, since it calls the broker. */
     void onStatusChanged() {
+        publishView();
         forwarder.setLeader(leaderLocator.findLeader());
         dispatchHeldCalls();
     }
@@ -131,18 +145,22 @@ final class Dispatcher implements ConnectionSet.Handler {
     /** An overloaded broker repeats one failure, so the last one is cached. */
     Response getProblem(Reply.Failure<?> failure) {
         if (lastProblem == null || !lastProblem.failure().equals(failure)) {
-            int status = switch (failure.kind()) {
-                case INVALID -> 400;
-                case NOT_FOUND -> 404;
-                case CONFLICT -> 409;
-                case NOT_ORIGIN -> 421;
-                case PARAMETER_MISMATCH -> 422;
-                case OVERLOADED -> 429;
-                case UNAVAILABLE, NOT_LEADER -> 503;
-            };
-            lastProblem = new CachedProblem(failure, Response.createProblem(status, failure.field(), failure.detail()));
+            lastProblem = new CachedProblem(failure, createProblem(failure));
         }
         return lastProblem.response();
+    }
+
+    static Response createProblem(Reply.Failure<?> failure) {
+        int status = switch (failure.kind()) {
+            case INVALID -> 400;
+            case NOT_FOUND -> 404;
+            case CONFLICT -> 409;
+            case NOT_ORIGIN -> 421;
+            case PARAMETER_MISMATCH -> 422;
+            case OVERLOADED -> 429;
+            case UNAVAILABLE, NOT_LEADER -> 503;
+        };
+        return Response.createProblem(status, failure.field(), failure.detail());
     }
 
     private Call admitCall(Exchange exchange, RouteTable.Match match) {
@@ -156,7 +174,7 @@ final class Dispatcher implements ConnectionSet.Handler {
 
     private void dispatchCall(Call call) {
         if (context.replica().getStatus().role() == Replica.Role.LEADER) {
-            Credential credential = findCredential(
+            Credential credential = authenticator.findCredential(
                     call.getExchange(), context.broker().getLocalView().getConfig());
             if (credential == null) {
                 recheckToken(call);
@@ -189,7 +207,7 @@ final class Dispatcher implements ConnectionSet.Handler {
                 callback -> context.broker().read(DomainView::getConfig, callback),
                 config -> {
                     tokenRecheckCount--;
-                    Credential credential = findCredential(call.getExchange(), config);
+                    Credential credential = authenticator.findCredential(call.getExchange(), config);
                     if (credential == null) {
                         call.respond(Problems.UNKNOWN_TOKEN);
                     } else {
@@ -200,13 +218,6 @@ final class Dispatcher implements ConnectionSet.Handler {
                     tokenRecheckCount--;
                     call.retry(getProblem(failure));
                 });
-    }
-
-    private @Nullable Credential findCredential(Exchange exchange, DomainConfig config) {
-        AsciiString authorization = exchange.getAuthorization();
-        return authorization == null || !Authenticator.isBearer(authorization)
-                ? null
-                : authenticator.findCredential(config, authorization);
     }
 
     private static void authorizeCall(Call call, Credential credential) {
@@ -241,13 +252,5 @@ final class Dispatcher implements ConnectionSet.Handler {
         List<HeldCall> calls = heldCalls;
         heldCalls = new ArrayList<>();
         return calls;
-    }
-
-    private Response describeMissingRoute(String method, String path) {
-        String methods = String.join(", ", routes.listMethods(path));
-        return methods.isEmpty()
-                ? Response.createProblem(404, "the API has no path " + path + "; see /v1/openapi.yaml")
-                : Response.createProblem(405, "the path accepts " + methods + ", not " + method)
-                        .withAllowedMethods(methods);
     }
 }

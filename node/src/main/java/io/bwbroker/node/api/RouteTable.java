@@ -1,12 +1,13 @@
 package io.bwbroker.node.api;
 
 import io.bwbroker.node.api.http.Exchange;
+import io.bwbroker.node.api.http.Response;
 import io.bwbroker.proto.Credential;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The routes of a server. They are tried in the order of {@link #add}, so the busiest come first. */
+/** The routes of a server. They are tried in the order of {@link #add}, so the busiest come first. It is thread-safe. */
 public final class RouteTable {
     /** {@code parameter} is still percent-encoded, and empty if the route has none. */
     record Match(Route route, String parameter) {}
@@ -27,9 +28,8 @@ public final class RouteTable {
         }
     }
 
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<Entry> entries = new CopyOnWriteArrayList<>();
 
-    /** Call this before the server is bound, or on the state thread. */
     public void add(Route route) {
         String pattern = route.pattern();
         int start = pattern.indexOf('{');
@@ -43,8 +43,25 @@ public final class RouteTable {
         return entries.stream().map(Entry::route).toList();
     }
 
+    /** Returns null after answering a request that has no route, or lacks the token that its route needs. */
     @Nullable
-    Match findMatch(Exchange exchange) {
+    Match screenRequest(Exchange exchange) {
+        Match match = findMatch(exchange);
+        if (exchange.getUri().length() > ApiLimits.MAX_TARGET_BYTES) {
+            exchange.respond(
+                    Response.createProblem(414, "the path and query exceed " + ApiLimits.MAX_TARGET_BYTES + " bytes"));
+        } else if (match == null) {
+            exchange.respond(describeMissingRoute(exchange.getMethod(), getPath(exchange)));
+        } else if (match.route().access() != Route.Access.PUBLIC
+                && !Authenticator.isBearer(exchange.getAuthorization())) {
+            exchange.respond(Response.createProblem(401, "send the header Authorization: Bearer TOKEN"));
+        } else {
+            return match;
+        }
+        return null;
+    }
+
+    private @Nullable Match findMatch(Exchange exchange) {
         String method = exchange.getMethod();
         String path = getPath(exchange);
         for (Entry entry : entries) {
@@ -56,7 +73,7 @@ public final class RouteTable {
         return null;
     }
 
-    static String getPath(Exchange exchange) {
+    private static String getPath(Exchange exchange) {
         String uri = exchange.getUri();
         int queryIndex = uri.indexOf('?');
         return queryIndex < 0 ? uri : uri.substring(0, queryIndex);
@@ -70,10 +87,18 @@ public final class RouteTable {
                 : 0;
     }
 
-    List<String> listMethods(String path) {
+    private List<String> listMethods(String path) {
         return entries.stream()
                 .filter(entry -> entry.matchParameter(path) != null)
                 .map(entry -> entry.route().method())
                 .toList();
+    }
+
+    private Response describeMissingRoute(String method, String path) {
+        String methods = String.join(", ", listMethods(path));
+        return methods.isEmpty()
+                ? Response.createProblem(404, "the API has no path " + path + "; see /v1/openapi.yaml")
+                : Response.createProblem(405, "the path accepts " + methods + ", not " + method)
+                        .withAllowedMethods(methods);
     }
 }

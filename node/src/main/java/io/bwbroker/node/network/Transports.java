@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,8 +16,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 
 /** Creates a node's sockets, on epoll where it is available and on NIO elsewhere. */
 public final class Transports {
@@ -25,6 +27,12 @@ public final class Transports {
     /** The bootstraps of this class work only on an event loop that was built from this factory. */
     public static IoHandlerFactory createIoHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** Returns the loop that accepts connections and serves them until their peers have authenticated. */
+    public static EventLoop createEdgeLoop() {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("edge", true), createIoHandlerFactory())
+                .next();
     }
 
     /** The caller adds the child handler and binds. */
@@ -39,15 +47,15 @@ public final class Transports {
 
     /**
      * Returns a bootstrap whose connections come from the listen address of {@code config}, unless that is a wildcard,
-     * and which resolves remote DNS names on {@code worker}. This method resolves the listen address itself, so call it
+     * and which resolves remote DNS names off the loop. This method resolves the listen address itself, so call it
      * once at start-up and {@link Bootstrap#clone} the result.
      */
-    public static Bootstrap createClientBootstrap(NodeConfig config, EventLoop eventLoop, Executor worker) {
+    public static Bootstrap createClientBootstrap(NodeConfig config, EventLoop eventLoop) {
         // SO_REUSEADDR lets a node listen on a port that an outgoing connection happens to use as its ephemeral port.
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-                .resolver(new WorkerResolverGroup(worker))
+                .resolver(new BlockingResolverGroup(InetAddress::getAllByName))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.SO_KEEPALIVE, true);

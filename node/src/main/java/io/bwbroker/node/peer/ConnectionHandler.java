@@ -1,5 +1,6 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.node.network.Channels;
 import io.bwbroker.node.network.TlsSocket;
 import io.bwbroker.node.security.PeerName;
 import io.netty.channel.Channel;
@@ -20,7 +21,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one socket through TLS, authorization and the HELLO exchange, then passes its frames to its endpoint.
+ * Takes one socket through authorization and the HELLO exchange, then passes its frames to its endpoint.
  *
  * <p>Two nodes may dial each other at once. The one with the lower name is the arbiter: the other sends HELLO on each
  * connection, and the arbiter answers only on the one that it keeps.
@@ -50,9 +51,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        openTimeNs = System.nanoTime();
+        startHandshake(System.nanoTime());
+    }
+
+    void startHandshake(long tcpOpenTimeNs) {
+        openTimeNs = tcpOpenTimeNs;
         channel.closeFuture().addListener(_ -> channel.eventLoop().execute(this::handleClose));
-        handshakeTimeout = context.executor()
+        handshakeTimeout = channel.eventLoop()
                 .schedule(
                         () -> failConnection(
                                 new SocketTimeoutException("no handshake within " + HANDSHAKE_TIMEOUT_MS + " ms")),
@@ -63,11 +68,15 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess()) {
-            try {
-                authorizePeer();
-            } catch (IOException | CertificateException e) {
-                failConnection(e);
-            }
+            completeTls();
+        }
+    }
+
+    void completeTls() {
+        try {
+            authorizePeer();
+        } catch (IOException | CertificateException e) {
+            failConnection(e);
         }
     }
 
@@ -187,7 +196,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
             return;
         }
         connector.logFailure(channel, cause);
-        PeerConnection.closeChannel(channel);
+        Channels.abortChannel(channel);
         // A DecoderException wraps the TLS alert of a peer that rejected this node's certificate.
         boolean isCertificateRejected = cause instanceof CertificateException
                 || cause instanceof SSLException

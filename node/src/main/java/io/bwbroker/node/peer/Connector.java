@@ -2,22 +2,24 @@ package io.bwbroker.node.peer;
 
 import com.google.common.base.Throwables;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.network.DescriptorBudget;
 import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.network.UnauthenticatedChannels;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.unix.Errors.NativeIoException;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
@@ -39,28 +41,34 @@ final class Connector {
     private final NodeConfig config;
     private final NodeIdentity identity;
     private final EventLoop eventLoop;
+    private final EventLoop edgeLoop;
     private final Executor worker;
     private final Function<PeerName, @Nullable PeerEndpoint> endpointFinder;
     private final Bootstrap clientBootstrap;
-    private final PendingHandshakes pendingHandshakes = new PendingHandshakes();
+    private final PeerAcceptor acceptor;
+    private final UnauthenticatedChannels pendingHandshakes = new UnauthenticatedChannels();
     private Consumer<Throwable> fatalErrorHandler = error ->
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), error);
     private @Nullable Channel serverChannel;
-    private long nextWarningTimeNs = System.nanoTime();
+    private volatile long nextWarningTimeNs = System.nanoTime();
+    private boolean closed;
 
     /** {@code endpointFinder} returns null for a node that may not connect. */
     Connector(
             NodeConfig config,
             NodeIdentity identity,
             EventLoop eventLoop,
+            EventLoop edgeLoop,
             Executor worker,
             Function<PeerName, @Nullable PeerEndpoint> endpointFinder) {
         this.config = config;
         this.identity = identity;
         this.eventLoop = eventLoop;
+        this.edgeLoop = edgeLoop;
         this.worker = worker;
+        acceptor = new PeerAcceptor(this, identity);
         this.endpointFinder = endpointFinder;
-        clientBootstrap = Transports.createClientBootstrap(config, eventLoop, worker)
+        clientBootstrap = Transports.createClientBootstrap(config, eventLoop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
@@ -69,17 +77,24 @@ final class Connector {
     }
 
     ChannelFuture bind() {
-        ChannelFuture future = Transports.createServerBootstrap(eventLoop)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        pendingHandshakes.add(channel);
-                        addHandlers(channel, identity.getPeerServerContext(), null);
-                    }
-                })
+        ChannelFuture future = Transports.createServerBootstrap(edgeLoop)
+                .childHandler(acceptor)
                 .bind(config.getListenHost(), config.getLocalMember().peerPort());
         serverChannel = future.channel();
         return future;
+    }
+
+    /** Continues an incoming connection after its TLS handshake. {@code earlyData} is the plaintext received so far. */
+    void adoptChannel(Channel channel, long openTimeNs, ByteBuf earlyData) {
+        ConnectionHandler handler = new ConnectionHandler(this, channel, null);
+        channel.pipeline().addLast(handler);
+        handler.startHandshake(openTimeNs);
+        pendingHandshakes.add(channel);
+        pendingHandshakes.trimTo(closed ? 0 : DescriptorBudget.getMaxPeerHandshakeCount());
+        if (channel.isOpen()) {
+            handler.completeTls();
+            channel.pipeline().context(handler).fireChannelRead(earlyData);
+        }
     }
 
     ChannelFuture dial(PeerEndpoint endpoint, InetSocketAddress address) {
@@ -89,7 +104,7 @@ final class Connector {
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelActive(ChannelHandlerContext context) {
-                        addHandlers(context.channel(), identity.getPeerClientContext(), endpoint);
+                        addHandlers(context.channel(), endpoint);
                         context.fireChannelActive();
                         context.pipeline().remove(this);
                     }
@@ -97,9 +112,9 @@ final class Connector {
                 .connect(address);
     }
 
-    private void addHandlers(Channel channel, SslContext context, @Nullable PeerEndpoint dialledEndpoint) {
+    private void addHandlers(Channel channel, PeerEndpoint dialledEndpoint) {
         // Signing and certificate verification run on the worker, so many handshakes at once do not delay Raft.
-        SslHandler tls = context.newHandler(channel.alloc(), worker);
+        SslHandler tls = identity.getPeerClientContext().newHandler(channel.alloc(), worker);
         tls.setHandshakeTimeoutMillis(0);
         channel.pipeline().addLast(tls, new ConnectionHandler(this, channel, dialledEndpoint));
     }
@@ -139,10 +154,12 @@ final class Connector {
         fatalErrorHandler.accept(error);
     }
 
-    /** Warns at most once per interval, so that a peer cannot flood the log. A reset connection is routine. */
+    /** Warns at most once per interval, so that a peer cannot flood the log. A reset connection is routine. It is thread-safe. */
     void logFailure(Channel channel, Throwable cause) {
         long nowNs = System.nanoTime();
-        boolean isReset = cause instanceof SocketException || cause instanceof NativeIoException;
+        boolean isReset = cause instanceof SocketException
+                || cause instanceof NativeIoException
+                || cause instanceof ClosedChannelException;
         if (!isReset && nowNs - nextWarningTimeNs >= 0) {
             nextWarningTimeNs = nowNs + WARNING_INTERVAL_NS;
             LOG.warn("Closing the peer connection with {}: {}", channel.remoteAddress(), describeFailure(cause));
@@ -159,7 +176,9 @@ final class Connector {
     void close() {
         if (serverChannel != null) {
             serverChannel.close();
+            edgeLoop.execute(acceptor::close);
         }
-        pendingHandshakes.closeAll();
+        closed = true;
+        pendingHandshakes.trimTo(0);
     }
 }

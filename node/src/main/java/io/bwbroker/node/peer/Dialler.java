@@ -1,5 +1,6 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.node.network.Channels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -59,7 +60,7 @@ final class Dialler {
     void closeAttemptsExcept(@Nullable Channel keptChannel) {
         for (Channel attempt : List.copyOf(attempts)) {
             if (attempt != keptChannel) {
-                PeerConnection.closeChannel(attempt);
+                Channels.abortChannel(attempt);
             }
         }
     }

@@ -1,9 +1,8 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.node.network.Channels;
 import io.bwbroker.node.network.TlsSocket;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
@@ -71,16 +70,6 @@ final class PeerConnection {
 
     /** The endpoint's listener is told later, from a task on the event loop. */
     void close() {
-        closeChannel(channel);
-    }
-
-    /** Closes the socket without TLS's close_notify, which would wait for a peer that does not read. */
-    static void closeChannel(Channel channel) {
-        ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
-        if (tlsContext == null) {
-            channel.close();
-        } else {
-            tlsContext.close();
-        }
+        Channels.abortChannel(channel);
     }
 }

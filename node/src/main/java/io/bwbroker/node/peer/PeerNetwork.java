@@ -30,16 +30,17 @@ public final class PeerNetwork implements AutoCloseable {
     private final GroupConnections group;
     private final NeighbourSessions neighbours;
 
-    /** {@code worker} runs DNS lookups and TLS handshake computations, so it must not stay fully occupied for long. */
-    public PeerNetwork(NodeConfig config, NodeIdentity identity, EventLoop eventLoop, Executor worker) {
+    /** {@code edgeLoop} runs the incoming TLS handshakes, and {@code worker} the computations of the outgoing ones. */
+    public PeerNetwork(
+            NodeConfig config, NodeIdentity identity, EventLoop eventLoop, EventLoop edgeLoop, Executor worker) {
         this.identity = identity;
         domainId = config.domain();
-        connector = new Connector(config, identity, eventLoop, worker, this::findEndpoint);
+        connector = new Connector(config, identity, eventLoop, edgeLoop, worker, this::findEndpoint);
         group = new GroupConnections(config, connector);
         neighbours = new NeighbourSessions(connector);
     }
 
-    /** Listens on the peer port. The result completes only while the event loop runs. */
+    /** Listens on the peer port. */
     public ChannelFuture bind() {
         return connector.bind();
     }

@@ -74,6 +74,7 @@ final class TestDomain implements AutoCloseable {
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, Transports.createIoHandlerFactory());
     private final EventLoop eventLoop = group.next();
+    private final EventLoop edgeLoop = Transports.createEdgeLoop();
     private final ExecutorService worker = Executors.newSingleThreadExecutor();
     private final SSLContext sslContext = SSLContext.getInstance("TLS");
     private final List<ApiClient> clients = new ArrayList<>();
@@ -110,6 +111,7 @@ final class TestDomain implements AutoCloseable {
                             config,
                             NodeIdentity.load(config),
                             eventLoop,
+                            edgeLoop,
                             worker,
                             node.broker,
                             node.store,
@@ -212,6 +214,7 @@ final class TestDomain implements AutoCloseable {
         clients.forEach(client -> client.http().shutdownNow());
         run(() -> nodes.forEach(TestNode::close));
         worker.close();
+        edgeLoop.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
         assertThat(fatalErrors).isEmpty();
     }

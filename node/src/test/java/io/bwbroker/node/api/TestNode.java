@@ -93,6 +93,13 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     }
 
     @Override
+    public void onConfigCommitted(DomainConfig committedConfig) {
+        if (server != null) {
+            server.onConfigChanged();
+        }
+    }
+
+    @Override
     public long getMonotonicMs() {
         return domain.getMonotonicMs();
     }

@@ -8,6 +8,7 @@ import static io.bwbroker.node.security.TestDomain.HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.bwbroker.node.network.DescriptorBudget;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.CertifiedKey;
 import io.bwbroker.proto.SignalBatch;
@@ -142,7 +143,7 @@ class InvalidPeerTest extends PeerTestBase {
     void idleConnectionsDoNotLockNeighbourOut() throws IOException {
         List<RawPeer> idlePeers = new ArrayList<>();
         try {
-            while (idlePeers.size() <= PendingHandshakes.MAX_COUNT) {
+            while (idlePeers.size() <= DescriptorBudget.getMaxPeerHandshakeCount()) {
                 idlePeers.add(RawPeer.connectWithoutTls(target));
             }
             openSession().close();

@@ -38,11 +38,12 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
     final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(1, Transports.createIoHandlerFactory()).next();
+    private final EventLoop edgeLoop = Transports.createEdgeLoop();
     private CountDownLatch resumeLatch = new CountDownLatch(0);
 
     TestPeer(NodeConfig config, Directory directory) {
         this.config = config;
-        network = new PeerNetwork(config, NodeIdentity.load(config), eventLoop, ForkJoinPool.commonPool());
+        network = new PeerNetwork(config, NodeIdentity.load(config), eventLoop, edgeLoop, ForkJoinPool.commonPool());
         callOnLoop(() -> {
                     network.setNeighbourListener(this);
                     network.setFatalErrorHandler(fatalErrors::add);
@@ -129,6 +130,7 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
         if (!eventLoop.isShuttingDown()) {
             resume();
             runOnLoop(network::close);
+            edgeLoop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
             eventLoop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }

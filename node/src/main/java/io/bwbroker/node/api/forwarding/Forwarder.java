@@ -20,7 +20,7 @@ public final class Forwarder {
 
     public Forwarder(ApiContext context, ApiLimits limits) {
         this.context = context;
-        this.bootstrap = Transports.createClientBootstrap(context.config(), context.eventLoop(), context.worker());
+        this.bootstrap = Transports.createClientBootstrap(context.config(), context.eventLoop());
         this.silenceTimeoutMs = limits.leaderTimeoutMs() + BROKER_TIMEOUT_MS;
     }
 

@@ -1,12 +1,12 @@
 package io.bwbroker.node.api.forwarding;
 
 import io.bwbroker.node.api.Call;
-import io.bwbroker.node.api.http.Channels;
 import io.bwbroker.node.api.http.DeferredFlush;
 import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.node.api.http.Http2Handlers;
 import io.bwbroker.node.api.http.Response;
 import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.network.Channels;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -2,11 +2,7 @@ package io.bwbroker.node.api.http;
 
 import io.bwbroker.node.api.ApiLimits;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,14 +11,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The accepted connections of a server, and the limits that hold across them. Used on the state thread. */
+/** The connections that one event loop serves, and the limits that hold across them. Used on that loop. */
 public final class ConnectionSet {
     /** What the connections need from the layer above. */
     public interface Handler {
         /** Receives a complete request and answers it, possibly later. Must not throw. */
-        void handleRequest(Exchange exchange);
+        void handleRequest(ClientExchange exchange);
+
+        /** Sees a request before its body. */
+        default void inspectHead(ClientExchange exchange) {}
 
         /** Is called only for a body above {@link ApiLimits#MAX_BODY_BYTES}, which applies if the result is lower. */
         int getMaxBodyBytes(Exchange exchange);
@@ -40,45 +40,58 @@ public final class ConnectionSet {
     private final ApiLimits limits;
     private final Handler handler;
     private final Set<Connection> connections = new HashSet<>();
+    private final TurnScheduler scheduler;
+    private final long maxBufferedBytes;
     private final long tickMs;
+    private Consumer<Channel> removalListener = _ -> {};
     private boolean ticking;
     private boolean evictionScheduled;
-    private long timeMs;
+    private volatile long timeMs;
     private long bufferedBytes;
 
-    public ConnectionSet(EventLoop eventLoop, ApiLimits limits, Handler handler) {
+    public ConnectionSet(EventLoop eventLoop, ApiLimits limits, long maxBufferedBytes, Handler handler) {
         this.eventLoop = eventLoop;
         this.limits = limits;
         this.handler = handler;
+        this.scheduler = new TurnScheduler(eventLoop);
+        this.maxBufferedBytes = maxBufferedBytes;
         this.tickMs = limits.requestTimeoutMs() / 4;
     }
 
-    /** Serves {@code channel}. At the connection limit it replaces the longest idle connection, or else is closed. */
-    public void accept(Channel channel, SslContext sslContext) {
-        if (connections.size() >= limits.maxConnectionCount()) {
-            Optional<Connection> idle = connections.stream()
-                    .filter(Connection::isIdle)
-                    .min(Comparator.comparingLong(Connection::getLastActiveMs));
-            if (idle.isEmpty()) {
-                channel.close();
-                return;
-            }
-            connections.remove(idle.get());
-            idle.get().getChannel().close();
-        }
-        Connection connection = new Connection(this, channel);
+    public void close() {
+        List.copyOf(connections).forEach(Connection::close);
+    }
+
+    void add(Connection connection) {
         connections.add(connection);
-        channel.closeFuture().addListener(_ -> connections.remove(connection));
-        channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), new ProtocolSelector(connection));
+        addBufferedBytes(connection.getBufferedBytes());
         scheduleTick();
     }
 
-    public void close() {
-        for (Connection connection : List.copyOf(connections)) {
-            connection.getChannel().flush();
-            connection.getChannel().close();
-            connection.abort();
-        }
+    void remove(Connection connection) {
+        connections.remove(connection);
+        addBufferedBytes(-connection.getBufferedBytes());
+        removalListener.accept(connection.getChannel());
+    }
+
+    void setRemovalListener(Consumer<Channel> listener) {
+        removalListener = listener;
+    }
+
+    /** Returns false if no connection is idle. */
+    boolean closeLongestIdleConnection() {
+        Optional<Connection> idle =
+                connections.stream().filter(Connection::isIdle).max(Comparator.comparingLong(Connection::getIdleMs));
+        idle.ifPresent(Connection::close);
+        return idle.isPresent();
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    TurnScheduler getScheduler() {
+        return scheduler;
     }
 
     ApiLimits getLimits() {
@@ -100,22 +113,18 @@ public final class ConnectionSet {
 
     void addBufferedBytes(long byteCount) {
         bufferedBytes += byteCount;
-        if (bufferedBytes > limits.maxBufferedBytes() && !evictionScheduled) {
+        if (bufferedBytes > maxBufferedBytes && !evictionScheduled) {
             evictionScheduled = true;
-            eventLoop.execute(this::evictLargestConnection);
+            eventLoop.execute(this::evictLargestConnections);
         }
     }
 
-    private void evictLargestConnection() {
-        if (bufferedBytes > limits.maxBufferedBytes() && !connections.isEmpty()) {
+    private void evictLargestConnections() {
+        while (bufferedBytes > maxBufferedBytes) {
             Collections.max(connections, Comparator.comparingLong(Connection::getBufferedBytes))
                     .abort();
         }
-        // The closed connection releases its bytes in a task that is already queued.
-        eventLoop.execute(() -> {
-            evictionScheduled = false;
-            addBufferedBytes(0);
-        });
+        evictionScheduled = false;
     }
 
     private void scheduleTick() {
@@ -127,38 +136,10 @@ public final class ConnectionSet {
 
     private void runTick() {
         ticking = false;
-        timeMs += tickMs;
+        timeMs = getTimeMs() + tickMs;
         scheduleTick();
         for (Connection connection : List.copyOf(connections)) {
-            connection.enforceTimeouts(timeMs);
-        }
-    }
-
-    private static final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
-        private final Connection connection;
-
-        ProtocolSelector(Connection connection) {
-            super(ApplicationProtocolNames.HTTP_1_1);
-            this.connection = connection;
-        }
-
-        @Override
-        protected void configurePipeline(ChannelHandlerContext context, String protocol) {
-            connection.setProtocol(
-                    protocol.equals(ApplicationProtocolNames.HTTP_2)
-                            ? new Http2Protocol(connection)
-                            : new Http1Protocol(connection));
-            context.pipeline().addLast(connection);
-        }
-
-        @Override
-        protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
-            connection.exceptionCaught(context, cause);
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            connection.exceptionCaught(context, cause);
+            connection.enforceTimeouts();
         }
     }
 

@@ -86,7 +86,7 @@ final class Http1Protocol implements Connection.Protocol {
             }
             head = exchanges.peekFirst();
         }
-        channel.config().setAutoRead(exchanges.size() <= 1);
+        connection.setReadingPaused(exchanges.size() > 1);
         if (head == null || head.dispatched) {
             return;
         }
@@ -102,7 +102,8 @@ final class Http1Protocol implements Connection.Protocol {
         }
     }
 
-    private void closeExchanges() {
+    @Override
+    public void closeExchanges() {
         while (!exchanges.isEmpty()) {
             exchanges.removeFirst().markClosed();
         }
@@ -127,7 +128,7 @@ final class Http1Protocol implements Connection.Protocol {
     }
 
     private void recordReadStart() {
-        readStartMs = Math.min(readStartMs, connection.getConnectionSet().getTimeMs());
+        readStartMs = Math.min(readStartMs, connection.getTimeMs());
     }
 
     private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
@@ -163,7 +164,7 @@ final class Http1Protocol implements Connection.Protocol {
         }
     }
 
-    private final class Http1Exchange extends Exchange {
+    private final class Http1Exchange extends ClientExchange {
         private final HttpVersion version;
         private final HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         private boolean keepAlive;

@@ -29,10 +29,14 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
     /** HEADERS frames escape flow control, so a client that resets streams and reads nothing must be cut off. */
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
+    /** SETTINGS and GOAWAY frames take time in proportion to the open streams. The count is per timeout check. */
+    private static final int MAX_COSTLY_FRAME_COUNT = 16;
+
     private final Connection connection;
     private final Http2ConnectionHandler handler;
     private final ChannelHandlerContext context;
     private final IntObjectMap<Http2Exchange> exchanges = new IntObjectHashMap<>();
+    private int costlyFrameCount;
 
     /** Adds the handler of HTTP/2 to the pipeline of {@code connection}. */
     Http2Protocol(Connection connection) {
@@ -52,6 +56,7 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
 
     @Override
     public void enforceTimeouts(long nowMs) {
+        costlyFrameCount = 0;
         ApiLimits limits = connection.getConnectionSet().getLimits();
         for (Http2Exchange exchange : List.copyOf(exchanges.values())) {
             boolean requestOverdue = exchange.isRequestOverdue(nowMs, limits.requestTimeoutMs());
@@ -65,7 +70,20 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
     }
 
     @Override
+    public void closeExchanges() {
+        exchanges.values().forEach(Http2Exchange::markClosed);
+        exchanges.clear();
+    }
+
+    @Override
+    public void onGoAwayRead(ChannelHandlerContext unused, int lastStreamId, long errorCode, ByteBuf debugData)
+            throws Http2Exception {
+        countCostlyFrame();
+    }
+
+    @Override
     public void onSettingsRead(ChannelHandlerContext unused, Http2Settings settings) throws Http2Exception {
+        countCostlyFrame();
         Http2Handlers.setConnectionWindow(handler.connection(), CONNECTION_WINDOW_BYTES);
     }
 
@@ -121,7 +139,13 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
         }
     }
 
-    private final class Http2Exchange extends Exchange {
+    private void countCostlyFrame() throws Http2Exception {
+        if (++costlyFrameCount > MAX_COSTLY_FRAME_COUNT) {
+            throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "too many SETTINGS and GOAWAY frames");
+        }
+    }
+
+    private final class Http2Exchange extends ClientExchange {
         private final int streamId;
         private final Http2Headers responseHeaders = new DefaultHttp2Headers(false, 4);
         private boolean dispatched;
@@ -183,7 +207,15 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
         @Override
         ChannelFuture writeData(ByteBuf data, boolean last) {
             ByteBuf content = getMethod().equals("HEAD") ? Unpooled.EMPTY_BUFFER : data;
-            return handler.encoder().writeData(context, streamId, content, 0, last, context.newPromise());
+            // Data can wait for flow control across a move, and only the channel's promises follow its event loop.
+            return handler.encoder()
+                    .writeData(
+                            context,
+                            streamId,
+                            content,
+                            0,
+                            last,
+                            context.channel().newPromise());
         }
     }
 }

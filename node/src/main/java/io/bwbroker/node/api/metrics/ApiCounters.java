@@ -5,6 +5,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the API counts on the state thread. Plain fields keep the Prometheus client unloaded until the first scrape. */
 public final class ApiCounters {
@@ -13,15 +14,16 @@ public final class ApiCounters {
         0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5, 5, Double.POSITIVE_INFINITY
     };
 
-    final long[] responseCountsByStatus = new long[600];
+    final AtomicLongArray responseCountsByStatus = new AtomicLongArray(600);
     final Map<Refusal.Reason, Long> refusalCounts = new EnumMap<>(Refusal.Reason.class);
     final long[] durationCounts = new long[DURATION_BOUNDS_S.length];
     long confirmedCount;
     long pendingCount;
     double durationSumS;
 
+    /** The edge loop calls this method too. */
     public void countResponse(int status) {
-        responseCountsByStatus[status]++;
+        responseCountsByStatus.incrementAndGet(status);
     }
 
     /** Counts a PUT that this node answered as leader with {@code reservation}. */

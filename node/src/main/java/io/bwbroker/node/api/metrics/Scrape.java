@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,8 @@ public final class Scrape {
     /** Copies the values, on the state thread. */
     public Scrape(ApiContext context, ApiCounters counters) {
         identity = context.identity();
-        responseCounts = counters.responseCountsByStatus.clone();
+        responseCounts = new long[counters.responseCountsByStatus.length()];
+        Arrays.setAll(responseCounts, counters.responseCountsByStatus::get);
         refusalCounts = Map.copyOf(counters.refusalCounts);
         durationCounts = counters.durationCounts.clone();
         confirmedCount = counters.confirmedCount;

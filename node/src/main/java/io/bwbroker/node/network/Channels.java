@@ -1,9 +1,9 @@
-package io.bwbroker.node.api.http;
+package io.bwbroker.node.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 
-/** What client connections and forwarding connections both do with a channel. */
+/** What the connections of both ports do with a channel. */
 public final class Channels {
     private Channels() {}
 
@@ -12,6 +12,8 @@ public final class Channels {
         ChannelHandlerContext first = channel.pipeline().firstContext();
         if (first != null) {
             first.close();
+        } else {
+            channel.close();
         }
     }
 }

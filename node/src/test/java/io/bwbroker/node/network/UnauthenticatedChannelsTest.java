@@ -1,4 +1,4 @@
-package io.bwbroker.node.peer;
+package io.bwbroker.node.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,15 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class PendingHandshakesTest {
+class UnauthenticatedChannelsTest {
     @Test
     void evictsOldestConnectionOfBusiestAddress() {
         List<Channel> channels = new ArrayList<>(List.of(createChannel("127.0.0.2")));
-        while (channels.size() <= PendingHandshakes.MAX_COUNT) {
+        while (channels.size() <= 256) {
             channels.add(createChannel("127.0.0.3"));
         }
 
-        channels.forEach(new PendingHandshakes()::add);
+        UnauthenticatedChannels unauthenticated = new UnauthenticatedChannels();
+        channels.forEach(unauthenticated::add);
+        unauthenticated.trimTo(256);
 
         assertThat(channels).filteredOn(channel -> !channel.isOpen()).containsExactly(channels.get(1));
     }

@@ -15,15 +15,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
-/** Runs the JDK's blocking DNS lookups on a worker, at most one per name at a time. IP literals need no lookup. */
-final class WorkerResolverGroup extends AddressResolverGroup<InetSocketAddress> {
-    private final Executor worker;
+/**
+ * Runs the JDK's blocking DNS lookups, at most one per name at a time. Each has a thread of its own, so a name server
+ * that does not answer delays no other name and no other work. IP literals need no lookup.
+ */
+final class BlockingResolverGroup extends AddressResolverGroup<InetSocketAddress> {
+    interface Lookup {
+        InetAddress[] findAddresses(String host) throws UnknownHostException;
+    }
+
+    private static final Executor LOOKUP_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("dns-", 1).factory());
+
+    private final Lookup nameService;
     private final Map<String, CompletableFuture<List<InetAddress>>> lastLookups = new ConcurrentHashMap<>();
 
-    WorkerResolverGroup(Executor worker) {
-        this.worker = worker;
+    BlockingResolverGroup(Lookup nameService) {
+        this.nameService = nameService;
     }
 
     @Override
@@ -52,7 +63,7 @@ final class WorkerResolverGroup extends AddressResolverGroup<InetSocketAddress> 
                         host,
                         (_, lookup) -> lookup != null && !lookup.isDone()
                                 ? lookup
-                                : CompletableFuture.supplyAsync(() -> lookUpHost(host), worker))
+                                : CompletableFuture.supplyAsync(() -> lookUpHost(host), LOOKUP_THREADS))
                 .whenComplete((addresses, failure) -> {
                     if (failure == null) {
                         promise.trySuccess(selector.apply(addresses));
@@ -62,9 +73,9 @@ final class WorkerResolverGroup extends AddressResolverGroup<InetSocketAddress> 
                 });
     }
 
-    private static List<InetAddress> lookUpHost(String host) {
+    private List<InetAddress> lookUpHost(String host) {
         try {
-            return List.of(InetAddress.getAllByName(host));
+            return List.of(nameService.findAddresses(host));
         } catch (UnknownHostException e) {
             throw new CompletionException(e);
         }
