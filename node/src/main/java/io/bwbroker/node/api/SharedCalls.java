@@ -1,10 +1,11 @@
 package io.bwbroker.node.api;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.node.api.http.Response;
 import io.netty.util.AsciiString;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -37,9 +38,11 @@ final class SharedCalls {
     }
 
     /** The result completes on the edge loop, in a later task. Cancel it there to withdraw the request. */
+    @SuppressWarnings("CollectionUndefinedEquality") // The sets compare by identity.
     CompletableFuture<Response> submitRequest(Request request) {
         CompletableFuture<Response> result = new CompletableFuture<>();
-        Set<CompletableFuture<Response>> results = waitingResults.computeIfAbsent(request, _ -> new HashSet<>());
+        Set<CompletableFuture<Response>> results =
+                waitingResults.computeIfAbsent(request, _ -> Sets.newIdentityHashSet());
         results.add(result);
         result.whenComplete((_, cancellation) -> {
             if (cancellation != null && results.remove(result) && results.isEmpty()) {
@@ -66,7 +69,7 @@ final class SharedCalls {
                     entry.getKey(),
                     response -> context.edgeLoop().execute(() -> {
                         runningCount--;
-                        Set.copyOf(entry.getValue()).forEach(result -> result.complete(response));
+                        List.copyOf(entry.getValue()).forEach(result -> result.complete(response));
                     }));
             context.eventLoop().execute(() -> handler.accept(exchange));
         }

@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -193,6 +194,13 @@ final class TestDomain implements AutoCloseable {
 
     void run(Runnable task) {
         eventLoop.submit(task).syncUninterruptibly();
+    }
+
+    /** Blocks the state thread until the result is completed. */
+    CompletableFuture<Void> blockStateThread() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        eventLoop.execute(release::join);
+        return release;
     }
 
     <T> T call(Callable<T> task) {

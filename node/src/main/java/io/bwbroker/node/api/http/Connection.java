@@ -8,9 +8,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final DeferredFlush flush;
     private final InputGate gate = new InputGate(this);
     private final Deque<Runnable> tasks = new ArrayDeque<>(1);
-    private final Set<CompletableFuture<Response>> awaitedResults = new LinkedHashSet<>();
+    private final Map<ClientExchange, CompletableFuture<Response>> awaitedResults = new LinkedHashMap<>();
     private ConnectionSet connectionSet;
     private @Nullable Protocol protocol;
     private boolean member;
@@ -73,9 +73,9 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         // The request stays in memory even if the client cancels it.
         int byteCount = exchange.getRetainedBytes();
         addBufferedBytes(byteCount);
-        awaitedResults.add(result);
+        awaitedResults.put(exchange, result);
         result.whenComplete((response, cancellation) -> {
-            awaitedResults.remove(result);
+            awaitedResults.remove(exchange);
             queueTask(() -> {
                 addBufferedBytes(-byteCount);
                 if (cancellation == null) {
@@ -219,7 +219,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void cancelAwaitedResults() {
-        List.copyOf(awaitedResults).forEach(result -> result.cancel(false));
+        List.copyOf(awaitedResults.values()).forEach(result -> result.cancel(false));
     }
 
     private void queueTurn() {
