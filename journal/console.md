@@ -41,3 +41,23 @@ middle; a second pass separates overlapping circles. Screenshots led to these ch
 - With 400 links, those under 25% are drawn thin and faint, so that the busy ones stand out.
 - A selected path seemed to cross carriers that it only passed under, so unrelated carriers are dimmed.
 - A calendar scaled to capacity showed 1% load as an empty chart, so the axis now halves until the load is visible.
+
+## Buying once, and showing only what is known
+
+The first console generated a new request ID after every answer and kept it only in the form. So a double click on a
+dialog that stayed open, or a reload, bought a second feed. A quote bound nothing, and a value that was no longer
+refreshed looked like a current one. `ConsoleAccuracyIT` drives each case in Chromium; all nine of its tests fail on 92ab653.
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| Where an unanswered purchase lives | In `localStorage`, with its request ID and limits, until the user has seen the answer. After a reload the page only reads its outcome; Book repeats it. | In the console's process: lost on a restart. Resending on load: it would buy hours later, unasked. An ID hashed from the values: two cameras with equal values are two feeds. |
+| Double clicks | After an answer no button that buys is enabled until the user acts again, and a second click on a submit button is ignored. | Disabling buttons for a second: a guess at the user's speed. |
+| What a quote binds | Its path and `max_price_micros`, for the primary and the backup, and for 30 s its start. | The price alone: another primary path changes the backup's price. Without the start, hourly rates change the price of "now" every second. |
+| The ID of an extension | The first unused `:xN`, found with GET. | Counting `extensions`: refused and released ones are not listed, but their IDs are used. |
+| Utilization under maintenance | The peak inside each window, from the calendar route, in a separate, slower poll. | The link's peak over the window's capacity: 100% where the test's link has 95%. It is only the bound shown until the first result. |
+| Money | Strings of digits, shown with up to six decimals. | Rounding to cents: a price could exceed the one shown. |
+
+`<input type="number">` drops the keys that it rejects, so `0,5` became 5 before any script saw it. The fields are text now.
+
+A screenshot showed a mistake in the first version of the stale marks: at start-up an origin whose leader had not yet
+answered, but one of whose followers had, was shown as down.

@@ -1,4 +1,19 @@
 const TOKEN_STORAGE_KEY = "bwbroker.session";
+/** The server answers these without waiting for a broker for long, so a longer silence means that it is suspended. */
+const POLLED_OPERATIONS = ["overview", "search", "get", "calendar"];
+const POLL_TIMEOUT_MS = 10_000;
+
+/** The server answered with the HTTP status `status`. */
+export class ApiError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
 
 /**
  * Calls the console's server, and throws an Error with its explanation on failure.
@@ -13,15 +28,16 @@ export async function callApi(operation, parameters = {}, secret = localStorage.
     method: "POST",
     headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
     body: JSON.stringify(parameters),
+    signal: POLLED_OPERATIONS.includes(operation) ? AbortSignal.timeout(POLL_TIMEOUT_MS) : null,
   }).catch(() => {
     throw new Error("The console's process does not answer.");
   });
   const body = await response.json();
   if (response.status === 401) {
-    throw new Error(`Open the latest link that "bwbroker console" printed: ${body.detail}.`);
+    throw new ApiError(401, `Open the latest link that "bwbroker console" printed: ${body.detail}.`);
   }
   if (!response.ok) {
-    throw new Error(response.status === 504 ? `The outcome is unknown; retry. ${body.detail}` : body.detail);
+    throw new ApiError(response.status, body.detail);
   }
   return body;
 }

@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createButton, createError, createHtml, createSvg, updateChildren } from "./dom.js";
-import { formatGbps, formatNumber, formatTime } from "./format.js";
+import { computeCapacityMbps, formatGbps, formatNumber, formatTime, formatWindow } from "./format.js";
 
 const HOUR_MS = 3_600_000;
 const SPANS_MS = new Map([
@@ -10,27 +10,29 @@ const SPANS_MS = new Map([
   ["Month", 720 * HOUR_MS],
   ["Year", 8760 * HOUR_MS],
 ]);
+/** A broker drops older load from its calendars. */
+const RETENTION_MS = 24 * HOUR_MS;
 const PLOT = { left: 56, top: 26, width: 308, height: 170 };
 
 /**
- * @param {CalendarStep[]} steps each lasts until the next
+ * @param {Calendar} calendar each step lasts until the next
  * @param {number} fromMs
  * @param {number} spanMs
  * @param {number} capacityMbps
  */
-function drawChart(steps, fromMs, spanMs, capacityMbps) {
+function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
   // The axis ends at the capacity, or at a half, a quarter and so on of it if the load would be too low to see.
   const peakMbps = Math.max(0, ...steps.map((step) => step.total_mbps));
   const zoom = peakMbps > 0 ? 2 ** Math.max(0, Math.floor(Math.log2(capacityMbps / peakMbps)) - 1) : 1;
   const maxMbps = Math.max(1, capacityMbps / zoom, peakMbps);
   const [right, bottom] = [PLOT.left + PLOT.width, PLOT.top + PLOT.height];
-  const getX = (/** @type {number} */ timeMs) => PLOT.left + ((timeMs - fromMs) / spanMs) * PLOT.width;
+  const getX = (/** @type {number} */ timeMs) =>
+    PLOT.left + Math.min(1, Math.max(0, (timeMs - fromMs) / spanMs)) * PLOT.width;
   const getY = (/** @type {number} */ mbps) => bottom - (mbps / maxMbps) * PLOT.height;
   const grid = [0, 0.25, 0.5, 0.75, 1].flatMap((fraction) => {
     const y = getY(fraction * maxMbps);
     return [
       createSvg("line", {
-        class: fraction * maxMbps === capacityMbps ? "capacity" : "",
         x1: PLOT.left,
         x2: right,
         y1: y,
@@ -55,6 +57,20 @@ function drawChart(steps, fromMs, spanMs, capacityMbps) {
       createSvg("rect", { class: "committed", x, width, y: committedY, height: bottom - committedY }),
     );
   });
+  const maintenanceAreas = windows.map((maintenance) => {
+    const x = getX(Date.parse(maintenance.start));
+    const width = Math.max(1, getX(Date.parse(maintenance.end)) - x);
+    const height = Math.max(4, getY(maintenance.capacity_mbps) - PLOT.top);
+    const title = createSvg("title", {}, `Maintenance: ${formatWindow(maintenance)}`);
+    return createSvg("rect", { class: "maintenance", x, width, y: PLOT.top, height }, title);
+  });
+  const boundsMs = [fromMs, fromMs + spanMs, ...windows.flatMap(({ start, end }) => [start, end].map(Date.parse))];
+  boundsMs.sort((first, second) => first - second);
+  const capacitySegments = boundsMs.slice(0, -1).flatMap((timeMs, index) => {
+    const mbps = computeCapacityMbps(capacityMbps, windows, timeMs);
+    return mbps <= maxMbps ? [`M${getX(timeMs)} ${getY(mbps)}H${getX(boundsMs[index + 1])}`] : [];
+  });
+  const capacityLine = createSvg("path", { class: "capacity", d: capacitySegments.join("") });
   const times = ["start", "middle", "end"].map((anchor, index) => {
     const timeMs = fromMs + (index * spanMs) / 2;
     const position = { x: getX(timeMs), "text-anchor": anchor };
@@ -73,6 +89,8 @@ function drawChart(steps, fromMs, spanMs, capacityMbps) {
     unit,
     ...grid,
     ...bars,
+    ...maintenanceAreas,
+    capacityLine,
     ...times,
   );
 }
@@ -87,18 +105,23 @@ export function createCalendar(owner, linkId) {
   const controls = createHtml("div", { class: "row" });
   let fromMs = Math.floor(Date.now() / HOUR_MS) * HOUR_MS;
   let spanMs = 24 * HOUR_MS;
-  let capacityMbps = 0;
+  /** @type {number | undefined} undefined while the owner does not answer */
+  let capacityMbps;
   let runningCount = 0;
 
   async function loadChart() {
-    const [requestedFromMs, requestedSpanMs] = [fromMs, spanMs];
+    if (capacityMbps === undefined) {
+      chart.replaceChildren(createHtml("p", { class: "warning" }, "The calendar is unknown."));
+      return;
+    }
+    const [requestedFromMs, requestedSpanMs, requestedCapacityMbps] = [fromMs, spanMs, capacityMbps];
     runningCount++;
     const content = await callApi("calendar", {
       owner,
       link: linkId,
       from: new Date(fromMs),
       to: new Date(fromMs + spanMs),
-    }).then((steps) => drawChart(steps, requestedFromMs, requestedSpanMs, capacityMbps), createError);
+    }).then((calendar) => drawChart(calendar, requestedFromMs, requestedSpanMs, requestedCapacityMbps), createError);
     runningCount--;
     if (requestedFromMs === fromMs && requestedSpanMs === spanMs) {
       updateChildren(chart, [content]);
@@ -110,7 +133,8 @@ export function createCalendar(owner, linkId) {
    * @param {number} newSpanMs
    */
   function selectPeriod(newFromMs, newSpanMs) {
-    [fromMs, spanMs] = [newFromMs, newSpanMs];
+    const earliestMs = Math.ceil((Date.now() - RETENTION_MS) / HOUR_MS) * HOUR_MS;
+    [fromMs, spanMs] = [Math.max(earliestMs, newFromMs), newSpanMs];
     for (const [button, span] of spanButtons) {
       button.ariaPressed = String(span === spanMs);
     }
@@ -133,12 +157,16 @@ export function createCalendar(owner, linkId) {
       createHtml("h3", {}, "Calendar (UTC)"),
       controls,
       chart,
-      createHtml("small", { class: "muted" }, "Blue is committed, yellow is held, and a dashed line is the capacity."),
+      createHtml(
+        "small",
+        { class: "muted" },
+        "Blue is committed, yellow is held, red is maintenance, and a dashed line is the capacity.",
+      ),
     ],
-    /** @param {number} currentCapacityMbps */
+    /** @param {number | undefined} currentCapacityMbps */
     refresh(currentCapacityMbps) {
       capacityMbps = currentCapacityMbps;
-      if (runningCount === 0) {
+      if (runningCount === 0 || capacityMbps === undefined) {
         loadChart();
       }
     },

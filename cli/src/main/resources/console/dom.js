@@ -110,19 +110,32 @@ export function createError(failure) {
 }
 
 /**
- * Disables the buttons in `controls` while `action` runs, and shows its failure in `output`.
- * @param {Element} controls
+ * Disables the buttons and fields in `form` while `action` runs, and shows its failure in `output`.
+ * @param {HTMLFormElement} form
  * @param {Element} output
  * @param {() => Promise<void>} action
  */
-export async function runAction(controls, output, action) {
-  const buttons = [...controls.querySelectorAll("button")];
-  for (const button of buttons) {
-    button.disabled = true;
+export async function runAction(form, output, action) {
+  const controls = [...form.querySelectorAll("button"), ...form.querySelectorAll("input")].filter(
+    (control) => !control.classList.contains("close"),
+  );
+  for (const control of controls) {
+    control.disabled = true;
   }
-  output.replaceChildren();
+  const progress = createHtml("p", { class: "muted" }, "Waiting for the carriers…");
+  output.replaceChildren(progress);
   await action().catch((failure) => output.replaceChildren(createError(failure)));
-  for (const button of buttons) {
-    button.disabled = false;
+  progress.remove();
+  for (const control of controls) {
+    control.disabled = false;
   }
+}
+
+/** Ignores the second click of a double click on a submit button, which may be another one by then. */
+export function preventDoubleSubmit() {
+  addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target instanceof HTMLButtonElement && event.target.type === "submit") {
+      event.preventDefault();
+    }
+  });
 }

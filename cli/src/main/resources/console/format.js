@@ -1,5 +1,5 @@
 const NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 3 });
-const MONEY_FORMAT = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+const MONEY_FORMAT = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 6 });
 /** The upper bounds of the utilization classes load-0 to load-4. */
 const LOAD_CLASS_BOUNDS = [0.25, 0.5, 0.75, 0.9, Number.POSITIVE_INFINITY];
 
@@ -14,11 +14,12 @@ export function formatGbps(mbps) {
 }
 
 /**
- * @param {number | undefined} micros
+ * Returns the exact amount, with 2 to 6 decimals.
+ * @param {Micros | undefined} micros
  * @param {string} currency
  */
 export function formatMoney(micros, currency) {
-  return micros === undefined ? "" : `${MONEY_FORMAT.format(micros / 1e6)} ${currency}`;
+  return micros === undefined ? "" : `${MONEY_FORMAT.format(/** @type {`${number}`} */ (`${micros}E-6`))} ${currency}`;
 }
 
 /**
@@ -29,9 +30,9 @@ export function formatTime(time) {
   return new Date(time).toISOString().slice(0, 16).replace("T", " ");
 }
 
-/** @param {Feed} feed */
-export function formatInterval(feed) {
-  const [start, end] = [formatTime(feed.start), formatTime(feed.end)];
+/** @param {{ start: string, end: string }} interval */
+export function formatInterval(interval) {
+  const [start, end] = [formatTime(interval.start), formatTime(interval.end)];
   return `${start} – ${end.replace(start.slice(0, 11), "")} UTC`;
 }
 
@@ -51,17 +52,38 @@ export function formatEndpoints(link) {
   return `${link.a} ${link.one_way ? "→" : "↔"} ${link.b}`;
 }
 
-/** @param {LinkLoad} load */
-export function computeUtilization(load) {
-  return load.capacity_mbps === 0 ? 1 : load.peak_total_mbps / load.capacity_mbps;
+/** @param {string[]} domainIds */
+export function formatDomains(domainIds) {
+  return domainIds.length > 3 ? `${domainIds.length} carriers` : domainIds.join(", ");
+}
+
+/** @param {MaintenanceWindow} maintenance */
+export function formatWindow(maintenance) {
+  return `${formatGbps(maintenance.capacity_mbps)}, ${formatInterval(maintenance)}`;
+}
+
+/**
+ * Returns the capacity that the maintenance windows leave at `timeMs`.
+ * @param {number} capacityMbps
+ * @param {MaintenanceWindow[]} windows
+ * @param {number} timeMs
+ */
+export function computeCapacityMbps(capacityMbps, windows, timeMs) {
+  const current = windows.filter(({ start, end }) => Date.parse(start) <= timeMs && timeMs < Date.parse(end));
+  return Math.min(capacityMbps, ...current.map((maintenance) => maintenance.capacity_mbps));
+}
+
+/** @param {NodeHealth[]} nodes those of one domain */
+export function isServing(nodes) {
+  return nodes.some((node) => node.role === "leader" && node.ready);
 }
 
 /** @param {LinkLoad} load */
 export function formatUtilization(load) {
-  return `${Math.floor(100 * computeUtilization(load))}%`;
+  return `${Math.floor(100 * load.utilization + 1e-9)}%`;
 }
 
 /** @param {LinkLoad | undefined} load */
 export function getLoadClass(load) {
-  return `load-${load ? LOAD_CLASS_BOUNDS.findIndex((bound) => computeUtilization(load) < bound) : "unknown"}`;
+  return `load-${load ? LOAD_CLASS_BOUNDS.findIndex((bound) => load.utilization < bound) : "unknown"}`;
 }

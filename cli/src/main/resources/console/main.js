@@ -1,10 +1,13 @@
 import { callApi, signIn } from "./api.js";
 import { enableBooking } from "./booking.js";
-import { createError, getElement } from "./dom.js";
+import { createError, getElement, preventDoubleSubmit } from "./dom.js";
+import { formatDomains } from "./format.js";
 import { FederationMap } from "./map.js";
 import { createDomainPanel, createLinkPanel, createSummaryPanel } from "./network-panels.js";
+import { OpenPurchases } from "./purchases.js";
 import { ReservationList } from "./reservation-list.js";
 import { createReservationPanel } from "./reservation-panel.js";
+import { StalenessMonitor } from "./staleness.js";
 import { createTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 1200;
@@ -16,7 +19,7 @@ function showAlert(failure) {
 
 /** @param {Context} context */
 function showContext({ customer, operator_domains, read_only, directory }) {
-  const operated = operator_domains.length > 3 ? `${operator_domains.length} carriers` : operator_domains.join(", ");
+  const operated = formatDomains(operator_domains);
   const roles = [customer && `customer ${customer}`, operated && `operator of ${operated}`, read_only && "read-only"];
   getElement("viewer", HTMLElement).textContent = roles.filter(Boolean).join(" · ");
   getElement("map-summary", HTMLElement).textContent =
@@ -41,14 +44,19 @@ async function runConsole() {
   /** @type {App} */
   const app = {
     context,
+    get purchases() {
+      return purchases;
+    },
     showSummary: () => showPanel(createSummaryPanel(app)),
     showDomain: (domainId) => showPanel(createDomainPanel(app, domainId)),
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
-    showReservation: (origin, requestId) => showPanel(createReservationPanel(app, origin, requestId)),
+    showReservation: (origin, requestId, notice) => showPanel(createReservationPanel(app, origin, requestId, notice)),
     highlight: (highlight) => map.setHighlight(highlight),
     refreshList: () => list?.refresh(),
   };
   showContext(context);
+  const purchases = new OpenPurchases(app);
+  const staleness = new StalenessMonitor();
   const map = new FederationMap(app);
   const list = context.customer ? new ReservationList(app) : undefined;
   const updateTiles = createTiles(context);
@@ -61,14 +69,16 @@ async function runConsole() {
   while (true) {
     if (!document.hidden) {
       try {
+        const requestTimeMs = Date.now();
+        purchases.refresh();
         overview = await callApi("overview");
-        getElement("alert", HTMLElement).replaceChildren();
         updateTiles(overview);
         map.update(overview);
         panel?.update(overview);
-        await list?.refresh();
+        staleness.recordUpdate(requestTimeMs);
+        list?.update(overview);
       } catch (failure) {
-        showAlert(failure);
+        staleness.recordFailure(failure);
       }
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
@@ -77,4 +87,5 @@ async function runConsole() {
 
 // Pasting a new link into the address bar changes only the fragment.
 addEventListener("hashchange", () => location.reload());
+preventDoubleSubmit();
 runConsole().catch(showAlert);

@@ -121,6 +121,7 @@ export class FederationMap {
   #applyState() {
     const highlight = this.#highlight;
     const loads = new Map(this.#overview?.links.map((load) => [load.id, load]));
+    this.#svg.classList.toggle("with-load", this.#app.context.operator_domains.length > 0);
     this.#svg.classList.toggle("focused", highlight !== undefined);
     for (const [link, element] of this.#links) {
       const load = loads.get(link.id);
@@ -133,7 +134,7 @@ export class FederationMap {
         highlight?.refusal?.link === link.id && "refused",
       ];
       element.setAttribute("class", classes.filter(Boolean).join(" "));
-      element.children[0].textContent = `${link.id}: ${formatEndpoints(link)}${load ? `, ${formatUtilization(load)}` : ""}`;
+      element.children[0].textContent = `${link.id}: ${formatEndpoints(link)}, ${load ? formatUtilization(load) : "load unknown"}`;
     }
     for (const [id, element] of this.#domains) {
       element.classList.toggle("highlighted", highlight?.domains.includes(id) ?? false);

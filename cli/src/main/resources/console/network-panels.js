@@ -8,7 +8,15 @@ import {
   createRow,
   updateChildren,
 } from "./dom.js";
-import { computeUtilization, formatEndpoints, formatGbps, formatUtilization, getLoadClass } from "./format.js";
+import {
+  computeCapacityMbps,
+  formatDomains,
+  formatEndpoints,
+  formatGbps,
+  formatUtilization,
+  formatWindow,
+  getLoadClass,
+} from "./format.js";
 
 const BUSIEST_LINK_COUNT = 20;
 
@@ -26,7 +34,10 @@ function createLinkRow(app, linkId, load) {
     createHtml("span", { class: "muted" }, ` ${link ? formatEndpoints(link) : "access"}`),
   );
   if (!load) {
-    return createHtml("div", {}, name);
+    return createRow(name, createHtml("span", { class: "muted" }, "unknown"));
+  }
+  if (load.windows.length > 0) {
+    name.append(" ", createBadge("maintenance"));
   }
   const bar = createHtml("div");
   bar.style.width = formatUtilization(load);
@@ -39,9 +50,25 @@ function createLinkRow(app, linkId, load) {
   );
 }
 
+/** @param {LinkLoad} load */
+function createLoadFields(load) {
+  const windows = load.windows.toSorted((first, second) => first.start.localeCompare(second.start));
+  return {
+    Capacity: formatGbps(load.capacity_mbps),
+    "Capacity now": windows.length > 0 ? formatGbps(computeCapacityMbps(load.capacity_mbps, windows, Date.now())) : "",
+    Maintenance:
+      windows.length > 0
+        ? createHtml("div", { class: "windows" }, ...windows.map((item) => createHtml("p", {}, formatWindow(item))))
+        : "",
+    "Peak committed": formatGbps(load.peak_committed_mbps),
+    "Peak with holds": formatGbps(load.peak_total_mbps),
+    "Peak utilization": formatUtilization(load),
+  };
+}
+
 /** @param {LinkLoad[]} loads */
 function sortByUtilization(loads) {
-  return loads.toSorted((first, second) => computeUtilization(second) - computeUtilization(first));
+  return loads.toSorted((first, second) => second.utilization - first.utilization);
 }
 
 /**
@@ -52,7 +79,7 @@ export function createSummaryPanel(app) {
   const operator = app.context.operator_domains.length > 0;
   const rows = createHtml("div");
   const hint = operator
-    ? "The peak of committed and held bandwidth from now on. Select a link for its calendar."
+    ? "The peak of committed and held bandwidth from now on, against the capacity at that time. Select a link for its calendar."
     : "Select a reservation to see each carrier's decision and charge. Only a link's operator can see its load.";
   app.highlight();
   return {
@@ -63,10 +90,13 @@ export function createSummaryPanel(app) {
     ],
     update(overview) {
       const loads = sortByUtilization(overview.links).slice(0, BUSIEST_LINK_COUNT);
-      updateChildren(
-        rows,
-        loads.map((load) => createLinkRow(app, load.id, load)),
-      );
+      const unknownDomains = formatDomains(overview.unknown_load_domains);
+      updateChildren(rows, [
+        ...(unknownDomains
+          ? [createHtml("p", { class: "warning" }, `The load is unknown for ${unknownDomains}.`)]
+          : []),
+        ...loads.map((load) => createLinkRow(app, load.id, load)),
+      ]);
     },
   };
 }
@@ -133,14 +163,10 @@ export function createLinkPanel(app, linkId) {
         createFields({
           Between: link && formatEndpoints(link),
           Owner: owner && createButton(owner, () => app.showDomain(owner)),
-          Capacity: load && formatGbps(load.capacity_mbps),
-          "Peak committed": load && formatGbps(load.peak_committed_mbps),
-          "Peak with holds": load && `${formatGbps(load.peak_total_mbps)} (${formatUtilization(load)})`,
+          ...(load ? createLoadFields(load) : { Load: calendar && `unknown: no answer from ${owner}` }),
         }),
       ]);
-      if (load) {
-        calendar?.refresh(load.capacity_mbps);
-      }
+      calendar?.refresh(load?.capacity_mbps);
     },
   };
 }

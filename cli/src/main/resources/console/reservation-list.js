@@ -1,15 +1,21 @@
 import { callApi } from "./api.js";
 import { createBadge, createButton, createError, createHtml, getElement, updateChildren } from "./dom.js";
-import { formatInterval, formatMoney, formatNumber } from "./format.js";
+import { formatDomains, formatInterval, formatMoney, formatNumber, isServing } from "./format.js";
 
-/** @param {ReservationPage} page */
-function describePage(page) {
+/**
+ * @param {ReservationPage} page
+ * @param {string[]} staleOrigins
+ */
+function describePage(page, staleOrigins) {
   const firstIndex = page.page_index * page.page_size;
   const range = `${formatNumber(firstIndex + 1)}–${formatNumber(firstIndex + page.reservations.length)}`;
+  const complete = page.loading_origin_count === 0 && staleOrigins.length === 0;
   return [
-    page.match_count === 0 ? "No reservations" : `${range} of ${formatNumber(page.match_count)}`,
+    page.match_count === 0
+      ? `No reservations${complete ? "" : " known"}`
+      : `${range} of ${formatNumber(page.match_count)}`,
     page.loading_origin_count > 0 && `loading ${page.loading_origin_count} origins`,
-    page.failed_origins.length > 0 && `no answer from ${page.failed_origins.join(", ")}`,
+    staleOrigins.length > 0 && `stale: no answer from ${formatDomains(staleOrigins)}`,
   ]
     .filter(Boolean)
     .join(" · ");
@@ -24,6 +30,9 @@ export class ReservationList {
   #next = getElement("next-page", HTMLButtonElement);
   #pageIndex = 0;
   #latestCallNumber = 0;
+  #polling = false;
+  /** @type {string[]} */
+  #downOrigins = [];
 
   /** @param {App} app */
   constructor(app) {
@@ -33,6 +42,18 @@ export class ReservationList {
     this.#status.addEventListener("change", () => this.#showPage(0));
     this.#previous.addEventListener("click", () => this.#showPage(Math.max(0, this.#pageIndex - 1)));
     this.#next.addEventListener("click", () => this.#showPage(this.#pageIndex + 1));
+  }
+
+  /** @param {Overview} overview shows that an origin is down long before its listing fails */
+  async update({ nodes_by_domain: nodesByDomain }) {
+    this.#downOrigins = this.#app.context.origins.filter(
+      (origin) => !isServing(nodesByDomain[origin]) && nodesByDomain[origin].every((node) => node.role !== "unknown"),
+    );
+    if (!this.#polling) {
+      this.#polling = true;
+      await this.refresh();
+      this.#polling = false;
+    }
   }
 
   async refresh() {
@@ -48,10 +69,13 @@ export class ReservationList {
         this.#pageIndex = page.page_index;
         this.#previous.disabled = page.page_index === 0;
         this.#next.disabled = (page.page_index + 1) * page.page_size >= page.match_count;
-        summary.textContent = describePage(page);
+        const staleOrigins = [...new Set([...page.failed_origins, ...this.#downOrigins])];
+        summary.textContent = describePage(page, staleOrigins);
         updateChildren(
           getElement("list", HTMLElement),
-          page.reservations.map((reservation) => this.#createRow(reservation)),
+          page.reservations.map((reservation) =>
+            this.#createRow(reservation, staleOrigins.includes(reservation.origin)),
+          ),
         );
       }
     } catch (failure) {
@@ -66,12 +90,15 @@ export class ReservationList {
     this.refresh();
   }
 
-  /** @param {ReservationSummary} reservation */
-  #createRow(reservation) {
+  /**
+   * @param {ReservationSummary} reservation
+   * @param {boolean} stale
+   */
+  #createRow(reservation, stale) {
     const { origin, request_id } = reservation;
     return createHtml(
       "tr",
-      {},
+      stale ? { class: "stale-row", title: `${origin} does not answer` } : {},
       createHtml(
         "td",
         {},

@@ -7,12 +7,10 @@ import {
   createHtml,
   createPanelHeading,
   createRow,
-  runAction,
   updateChildren,
 } from "./dom.js";
 import { formatGbps, formatInterval, formatMoney, formatRefusal, formatTime } from "./format.js";
-
-const MAX_REQUEST_ID_LENGTH = 128;
+import { createActions, listDependentIds } from "./reservation-actions.js";
 
 /**
  * @param {App} app
@@ -57,7 +55,13 @@ function renderReservation(app, origin, reservation) {
   const { refusal, hops } = reservation;
   const createReference = (/** @type {string | undefined} */ id) =>
     id && createButton(id, () => app.showReservation(origin, id));
+  const createReferences = (/** @type {string[]} */ ids = []) =>
+    ids.length > 0 ? createHtml("div", { class: "references" }, ...ids.map((id) => createReference(id) ?? "")) : "";
+  const dependentIds = reservation.state?.startsWith("releas") ? listDependentIds(reservation) : [];
   return [
+    ...(dependentIds.length > 0
+      ? [createHtml("p", { class: "warning" }, `Still booked and charged: ${dependentIds.join(", ")}`)]
+      : []),
     createFields({
       Status: createBadge(reservation.state ?? reservation.outcome),
       Feed: `${reservation.source} → ${reservation.destination}`,
@@ -65,6 +69,8 @@ function renderReservation(app, origin, reservation) {
       Time: formatInterval(reservation),
       Extends: createReference(reservation.extends),
       "Backup of": createReference(reservation.diverse_from),
+      Extensions: createReferences(reservation.extensions),
+      Backups: createReferences(reservation.backups),
       Released: reservation.released_at && `${formatTime(reservation.released_at)} UTC`,
       Refusal:
         refusal && !hops.some((hop) => hop.decision === "refuse") ? createError(formatRefusal(refusal)) : undefined,
@@ -78,71 +84,18 @@ function renderReservation(app, origin, reservation) {
 }
 
 /**
- * Returns the ID of the extension of `requestId`: "match" gives "match:x1", and that gives "match:x2". It is
- * deterministic, so a second click or a retry repeats the request instead of booking the same time twice.
- * @param {string} requestId
- */
-function createExtensionId(requestId) {
-  const [, base, count] = requestId.match(/^(.*):x(\d{1,6})$/) ?? ["", requestId, "0"];
-  return `${base}:x${Number(count) + 1}`;
-}
-
-/**
  * @param {App} app
  * @param {string} origin
  * @param {string} requestId
- */
-function createActions(app, origin, requestId) {
-  const output = createHtml("output");
-  const extensionId = createHtml("input", {
-    id: "extension-id",
-    required: "",
-    maxlength: MAX_REQUEST_ID_LENGTH,
-    value: createExtensionId(requestId),
-  });
-  const minutes = createHtml("input", { id: "extra-minutes", type: "number", min: 1, value: 30, required: "" });
-  const form = createHtml(
-    "form",
-    { class: "reservation-actions" },
-    createHtml("label", { class: "wide" }, "Request ID of the extension", extensionId),
-    createHtml("label", {}, "Extra minutes", minutes),
-    createHtml("button", { id: "extend" }, "Extend"),
-  );
-  const showResult = (/** @type {Reservation} */ result) => {
-    app.showReservation(origin, result.request_id);
-    app.refreshList();
-  };
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    const parameters = {
-      origin,
-      request_id: extensionId.value,
-      extends: requestId,
-      duration_s: 60 * minutes.valueAsNumber,
-    };
-    runAction(form, output, () => callApi("extend", parameters).then(showResult));
-  });
-  const releaseReservation = () => {
-    if (confirm(`Release the rest of ${requestId}? This cannot be undone.`)) {
-      runAction(form, output, () => callApi("release", { origin, request_id: requestId }).then(showResult));
-    }
-  };
-  form.append(createButton("Release", releaseReservation, { id: "release", class: "danger" }));
-  return createHtml("div", { hidden: "" }, form, output);
-}
-
-/**
- * @param {App} app
- * @param {string} origin
- * @param {string} requestId
+ * @param {string} [notice] see `createActions`
  * @returns {Panel}
  */
-export function createReservationPanel(app, origin, requestId) {
+export function createReservationPanel(app, origin, requestId, notice) {
   const content = createHtml("div", { class: "stack" });
-  const actions = createActions(app, origin, requestId);
+  const actions = createActions(app, origin, requestId, notice);
   let loading = false;
   return {
-    elements: [createPanelHeading(app, requestId), content, actions],
+    elements: [createPanelHeading(app, requestId), content, actions.element],
     async update() {
       if (loading) {
         return;
@@ -152,12 +105,13 @@ export function createReservationPanel(app, origin, requestId) {
         const reservation = await callApi("get", { origin, request_id: requestId });
         if (content.isConnected) {
           updateChildren(content, renderReservation(app, origin, reservation));
-          actions.hidden = app.context.read_only || !["scheduled", "active"].includes(reservation.state ?? "");
+          actions.update(reservation);
           const { hops, path, refusal } = reservation;
           app.highlight({ domains: hops.map((hop) => hop.domain), links: path, route: true, refusal });
         }
       } catch (failure) {
         updateChildren(content, [createError(failure)]);
+        actions.update();
       }
       loading = false;
     },

@@ -1,5 +1,5 @@
 import { createHtml, createSvg, getElement } from "./dom.js";
-import { computeUtilization, formatNumber } from "./format.js";
+import { computeCapacityMbps, formatDomains, formatNumber, isServing } from "./format.js";
 
 const SAMPLE_COUNT = 60;
 
@@ -40,6 +40,52 @@ function formatLatency(ms) {
 }
 
 /**
+ * Returns the tiles whose figures are sums over the operated domains. A sum that lacks a domain says so.
+ * @param {Overview} overview
+ * @param {number} domainCount
+ * @param {{ rate: number, p99Ms: number }[]} samples
+ */
+function createOperatorTiles(overview, domainCount, samples) {
+  const { links, unknown_load_domains: unknownLoads, unknown_rate_domains: unknownRates } = overview;
+  const formatSum = (/** @type {number} */ sum, /** @type {string[]} */ unknownDomains) =>
+    unknownDomains.length === domainCount ? "–" : `${formatNumber(sum)}${unknownDomains.length > 0 ? "+" : ""}`;
+  const formatNote = (/** @type {string} */ note, /** @type {string[]} */ unknownDomains) =>
+    unknownDomains.length > 0 ? `unknown for ${formatDomains(unknownDomains)}` : note;
+  const maintainedLinks = links.filter((load) => load.windows.length > 0);
+  const reducedCount = maintainedLinks.filter(
+    (load) => computeCapacityMbps(load.capacity_mbps, load.windows, Date.now()) < load.capacity_mbps,
+  ).length;
+  return [
+    createTile(
+      "rate",
+      "Setups per second",
+      formatSum(Math.round(overview.setups_per_second), unknownRates),
+      formatNote("at the origins that you operate", unknownRates),
+      samples.map((sample) => sample.rate),
+    ),
+    createTile(
+      "latency",
+      "Setup latency, p99",
+      formatLatency(overview.p99_ms),
+      formatNote(`median ${formatLatency(overview.median_ms)}`, unknownRates),
+      samples.map((sample) => sample.p99Ms),
+    ),
+    createTile(
+      "full-links",
+      "Links at 90% or more",
+      formatSum(links.filter((load) => load.utilization >= 0.9).length, unknownLoads),
+      formatNote(`of ${formatNumber(links.length)}, with access links`, unknownLoads),
+    ),
+    createTile(
+      "maintained-links",
+      "Links with maintenance",
+      formatSum(maintainedLinks.length, unknownLoads),
+      formatNote(`${formatNumber(reducedCount)} with less capacity now`, unknownLoads),
+    ),
+  ];
+}
+
+/**
  * Returns the function that shows each new overview as a row of figures.
  * @param {Context} context
  * @returns {(overview: Overview) => void}
@@ -51,38 +97,17 @@ export function createTiles(context) {
     samples = [...samples, { rate: overview.setups_per_second, p99Ms: overview.p99_ms ?? 0 }].slice(-SAMPLE_COUNT);
     const domains = Object.values(overview.nodes_by_domain);
     const nodes = domains.flat();
-    const servingCount = domains.filter((group) => group.some((node) => node.role === "leader" && node.ready)).length;
+    const unknownCount = nodes.filter((node) => node.role === "unknown").length;
     const tiles = [
       createTile(
         "health",
         "Brokers serving",
-        `${servingCount} of ${domains.length}`,
-        `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready`,
+        unknownCount === nodes.length ? "–" : `${domains.filter(isServing).length} of ${domains.length}`,
+        `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}`,
       ),
     ];
     if (context.operator_domains.length > 0) {
-      tiles.push(
-        createTile(
-          "rate",
-          "Setups per second",
-          formatNumber(Math.round(overview.setups_per_second)),
-          "at the origins that you operate",
-          samples.map((sample) => sample.rate),
-        ),
-        createTile(
-          "latency",
-          "Setup latency, p99",
-          formatLatency(overview.p99_ms),
-          `median ${formatLatency(overview.median_ms)}`,
-          samples.map((sample) => sample.p99Ms),
-        ),
-        createTile(
-          "full-links",
-          "Links at 90% or more",
-          formatNumber(overview.links.filter((load) => computeUtilization(load) >= 0.9).length),
-          `of ${formatNumber(overview.links.length)}, with access links`,
-        ),
-      );
+      tiles.push(...createOperatorTiles(overview, context.operator_domains.length, samples));
     }
     getElement("tiles", HTMLElement).replaceChildren(...tiles);
   };

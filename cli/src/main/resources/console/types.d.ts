@@ -1,5 +1,8 @@
 // The JSON that ConsoleApi returns, and what the page's modules share.
 
+/** An integer in decimal digits. A number is not exact beyond 2^53. */
+type Micros = string;
+
 interface Link {
   id: string;
   a: string;
@@ -25,15 +28,24 @@ interface NodeHealth {
   role: string;
   ready: boolean;
 }
+interface MaintenanceWindow {
+  start: string;
+  end: string;
+  capacity_mbps: number;
+}
 interface LinkLoad {
   id: string;
   capacity_mbps: number;
   peak_committed_mbps: number;
   peak_total_mbps: number;
+  utilization: number;
+  windows: MaintenanceWindow[];
 }
 interface Overview {
   nodes_by_domain: Record<string, NodeHealth[]>;
   links: LinkLoad[];
+  unknown_load_domains: string[];
+  unknown_rate_domains: string[];
   setups_per_second: number;
   median_ms?: number;
   p99_ms?: number;
@@ -42,6 +54,10 @@ interface CalendarStep {
   time: string;
   committed_mbps: number;
   total_mbps: number;
+}
+interface Calendar {
+  steps: CalendarStep[];
+  windows: MaintenanceWindow[];
 }
 interface Refusal {
   reason: string;
@@ -53,17 +69,18 @@ interface Refusal {
 interface Hop {
   domain: string;
   decision: string;
-  charge_micros?: number;
+  charge_micros?: Micros;
 }
 interface Route {
   path: string[];
   hops: Hop[];
-  total_micros?: number;
-  credit_micros_by_domain?: Record<string, number>;
+  total_micros?: Micros;
+  credit_micros_by_domain?: Record<string, Micros>;
   refusal?: Refusal;
 }
 interface Quote extends Route {
   available: boolean;
+  start: string;
 }
 interface Feed {
   request_id: string;
@@ -77,16 +94,18 @@ interface Reservation extends Feed, Route {
   reservation_id: string;
   outcome: string;
   state?: string;
-  credit_micros?: number;
+  credit_micros?: Micros;
   earlier_refusals: Refusal[];
   released_at?: string;
   extends?: string;
   diverse_from?: string;
+  extensions?: string[];
+  backups?: string[];
 }
 interface ReservationSummary extends Feed {
   origin: string;
   status: string;
-  total_micros?: number;
+  total_micros?: Micros;
 }
 interface ReservationPage {
   reservations: ReservationSummary[];
@@ -101,13 +120,33 @@ interface ApiResults {
   session: { token: string };
   context: Context;
   overview: Overview;
-  calendar: CalendarStep[];
+  calendar: Calendar;
   search: ReservationPage;
   get: Reservation;
   quote: Quote[];
   book: Reservation[];
   extend: Reservation;
+  extension_id: string;
   release: Reservation;
+}
+
+/** What the user entered for a booking or an extension. */
+interface PurchaseParameters {
+  request_id: string;
+  duration_s: number;
+  source?: string;
+  destination?: string;
+  mbps?: number;
+  start?: string;
+  backup?: boolean;
+  extends?: string;
+}
+interface Purchase {
+  operation: "book" | "extend";
+  origin: string;
+  parameters: PurchaseParameters;
+  limits: object;
+  sentAtMs: number;
 }
 
 /** What the map emphasizes. A `route` is drawn as one path. */
@@ -126,10 +165,11 @@ interface Panel {
 
 interface App {
   context: Context;
+  readonly purchases: import("./purchases.js").OpenPurchases;
   showSummary(): void;
   showDomain(domainId: string): void;
   showLink(linkId: string): void;
-  showReservation(origin: string, requestId: string): void;
+  showReservation(origin: string, requestId: string, notice?: string): void;
   highlight(highlight?: MapHighlight): void;
   refreshList(): void;
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -162,7 +163,22 @@ final class ConsoleServer implements AutoCloseable {
     }
 
     private static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
-        sendResponse(exchange, statusCode, "application/json", Json.write(value).getBytes(UTF_8));
+        JsonNode body = quoteMoney(Json.MAPPER.valueToTree(value), false);
+        sendResponse(exchange, statusCode, "application/json", Json.write(body).getBytes(UTF_8));
+    }
+
+    /** Turns the numbers in and under fields of micros into strings: JavaScript rounds a number beyond 2^53. */
+    private static JsonNode quoteMoney(JsonNode node, boolean money) {
+        if (money && node.isNumber()) {
+            return TextNode.valueOf(node.asText());
+        }
+        node.properties()
+                .forEach(field -> field.setValue(
+                        quoteMoney(field.getValue(), money || field.getKey().contains("_micros"))));
+        if (node.isArray()) {
+            node.forEach(element -> quoteMoney(element, false));
+        }
+        return node;
     }
 
     private static void sendResponse(HttpExchange exchange, int statusCode, String mediaType, byte[] body)

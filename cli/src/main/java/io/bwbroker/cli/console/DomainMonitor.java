@@ -1,11 +1,12 @@
 package io.bwbroker.cli.console;
 
+import io.bwbroker.cli.console.LinkMonitor.LinkState;
 import io.bwbroker.client.OperatorClient;
-import io.bwbroker.client.OperatorClient.LinkLoad;
 import io.bwbroker.client.OperatorClient.NodeStatus;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Polls one domain: the status of its nodes and, for its operator, its link loads and setups. Thread-safe. */
@@ -20,14 +21,14 @@ final class DomainMonitor {
     private final OperatorClient client;
     private final boolean operator;
     private final List<NodeMonitor> nodes;
-    private final PolledValue<List<LinkLoad>> links;
+    private final LinkMonitor links;
 
     DomainMonitor(OperatorClient client, boolean operator) {
         this.client = client;
         this.operator = operator;
         this.nodes =
                 client.getEndpoint().nodeUrls().stream().map(NodeMonitor::new).toList();
-        this.links = new PolledValue<>(client::listLinks, POLL_TIMEOUT, 0);
+        this.links = new LinkMonitor(client, POLL_TIMEOUT);
     }
 
     String getDomainId() {
@@ -38,22 +39,27 @@ final class DomainMonitor {
         return nodes.stream().map(NodeMonitor::pollHealth).toList();
     }
 
-    List<LinkLoad> pollLinks() {
-        return operator ? links.poll().orElse(List.of()) : List.of();
+    boolean isOperated() {
+        return operator;
     }
 
-    /** Only a leader counts setups, so followers are not scraped. */
-    SetupHistogram pollSetupRates() {
+    Optional<List<LinkState>> pollLinks() {
+        return links.pollLinks();
+    }
+
+    /** Only a leader counts setups, so followers are not scraped. Returns nothing while the rates are unknown. */
+    Optional<SetupHistogram> pollSetupRates() {
         return nodes.stream()
-                .filter(node -> operator && node.pollHealth().role().equals("leader"))
-                .flatMap(node -> node.setupRates.poll().stream())
-                .reduce(SetupHistogram.EMPTY, SetupHistogram::add);
+                .filter(node -> node.pollHealth().role().equals("leader"))
+                .flatMap(node -> node.setupRates.poll().flatMap(rates -> rates).stream())
+                .reduce(SetupHistogram::add);
     }
 
     private final class NodeMonitor {
         private final URI url;
         private final PolledValue<NodeStatus> status;
-        private final PolledValue<SetupHistogram> setupRates = new PolledValue<>(this::scrapeRates, POLL_TIMEOUT, 0);
+        private final PolledValue<Optional<SetupHistogram>> setupRates =
+                new PolledValue<>(this::scrapeRates, POLL_TIMEOUT, 0);
         private @Nullable SetupHistogram lastCounts;
         private long lastScrapeNanos;
 
@@ -68,12 +74,12 @@ final class DomainMonitor {
                     .orElseGet(() -> new NodeHealth(url, status.hasFailed() ? "down" : "unknown", false));
         }
 
-        private SetupHistogram scrapeRates() {
+        private Optional<SetupHistogram> scrapeRates() {
             SetupHistogram counts = SetupHistogram.parse(client.getMetrics(url));
             long elapsedNanos = System.nanoTime() - lastScrapeNanos;
-            SetupHistogram rates = lastCounts == null || elapsedNanos > MAX_RATE_INTERVAL.toNanos()
-                    ? SetupHistogram.EMPTY
-                    : counts.computeRates(lastCounts, elapsedNanos / 1e9);
+            Optional<SetupHistogram> rates = lastCounts == null || elapsedNanos > MAX_RATE_INTERVAL.toNanos()
+                    ? Optional.empty()
+                    : Optional.of(counts.computeRates(lastCounts, elapsedNanos / 1e9));
             lastCounts = counts;
             lastScrapeNanos += elapsedNanos;
             return rates;

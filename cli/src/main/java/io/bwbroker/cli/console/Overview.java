@@ -1,31 +1,55 @@
 package io.bwbroker.cli.console;
 
 import io.bwbroker.cli.console.DomainMonitor.NodeHealth;
-import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.cli.console.LinkMonitor.LinkState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The live figures of the page. Links, rate and latency cover only the domains that the viewer operates. */
+/**
+ * The live figures of the page. Links, rate and latency cover only the domains that the viewer operates.
+ *
+ * @param unknownLoadDomains the operated domains that {@code links} lacks
+ * @param unknownRateDomains the operated domains that the rate and the latency lack
+ */
 record Overview(
         Map<String, List<NodeHealth>> nodesByDomain,
-        List<LinkLoad> links,
+        List<LinkState> links,
+        List<String> unknownLoadDomains,
+        List<String> unknownRateDomains,
         double setupsPerSecond,
         @Nullable Double medianMs,
         @Nullable Double p99Ms) {
 
     static Overview collectOverview(List<DomainMonitor> monitors) {
         Map<String, List<NodeHealth>> nodesByDomain = new TreeMap<>();
-        List<LinkLoad> links = new ArrayList<>();
+        List<LinkState> links = new ArrayList<>();
+        List<String> unknownLoadDomains = new ArrayList<>();
+        List<String> unknownRateDomains = new ArrayList<>();
         SetupHistogram rates = SetupHistogram.EMPTY;
         for (DomainMonitor monitor : monitors) {
-            nodesByDomain.put(monitor.getDomainId(), monitor.pollHealth());
-            links.addAll(monitor.pollLinks());
-            rates = rates.add(monitor.pollSetupRates());
+            String domainId = monitor.getDomainId();
+            nodesByDomain.put(domainId, monitor.pollHealth());
+            if (monitor.isOperated()) {
+                monitor.pollLinks().ifPresentOrElse(links::addAll, () -> unknownLoadDomains.add(domainId));
+                Optional<SetupHistogram> domainRates = monitor.pollSetupRates();
+                if (domainRates.isPresent()) {
+                    rates = rates.add(domainRates.get());
+                } else {
+                    unknownRateDomains.add(domainId);
+                }
+            }
         }
         return new Overview(
-                nodesByDomain, links, rates.getTotal(), rates.estimateQuantileMs(0.5), rates.estimateQuantileMs(0.99));
+                nodesByDomain,
+                links,
+                unknownLoadDomains,
+                unknownRateDomains,
+                rates.getTotal(),
+                rates.estimateQuantileMs(0.5),
+                rates.estimateQuantileMs(0.99));
     }
 }

@@ -3,6 +3,7 @@ package io.bwbroker.cli.console;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 
 /** The JSON body of a call from the page. A missing or mistyped field ends the call with status 400. */
 record Parameters(JsonNode body) {
@@ -18,6 +19,31 @@ record Parameters(JsonNode body) {
             throw new HttpException(400, field + " must be an integer from 0 to " + Integer.MAX_VALUE);
         }
         return body.path(field).asInt();
+    }
+
+    /** Money is a string of digits, because a JavaScript number is not exact beyond 2^53. */
+    long getMicros(String field) {
+        try {
+            return Long.parseLong(getText(field));
+        } catch (NumberFormatException failure) {
+            throw new HttpException(400, field + " must be a 64-bit integer in a string");
+        }
+    }
+
+    List<String> getTexts(String field) {
+        JsonNode array = body.path(field);
+        if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isTextual)) {
+            throw new HttpException(400, field + " must be an array of strings");
+        }
+        return array.valueStream().map(JsonNode::asText).toList();
+    }
+
+    /** An absent {@code field} gives an object without fields. */
+    Parameters getObject(String field) {
+        if (hasField(field) && !body.path(field).isObject()) {
+            throw new HttpException(400, field + " must be an object");
+        }
+        return new Parameters(body.path(field));
     }
 
     Instant getTime(String field) {

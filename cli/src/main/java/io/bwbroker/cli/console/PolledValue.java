@@ -2,6 +2,7 @@ package io.bwbroker.cli.console;
 
 import io.bwbroker.client.BrokerException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class PolledValue<T> {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
+    /** A result is discarded if its refresh is later than this, as after a hidden page or a suspended process. */
+    private static final Duration MAX_REFRESH_DELAY = Duration.ofSeconds(4);
 
     private final Supplier<T> call;
     private final Duration timeout;
@@ -22,9 +25,11 @@ final class PolledValue<T> {
     private boolean running;
     private long startNanos;
     private long dueNanos = System.nanoTime();
+    /** Wall-clock time, because {@code nanoTime} stops while the machine is suspended. */
+    private Instant expiryTime = Instant.MAX;
 
     /**
-     * @param timeout a call that runs longer counts as failed until it returns
+     * @param timeout a call that runs longer counts as failed
      * @param idleFactor the pause after a successful call is this many times its duration, from a second to a minute
      */
     PolledValue(Supplier<T> call, Duration timeout, int idleFactor) {
@@ -33,8 +38,12 @@ final class PolledValue<T> {
         this.idleFactor = idleFactor;
     }
 
-    /** Returns nothing before the first result and after a failure. */
+    /** Returns nothing before the first result, after a failure, and when the result has expired. */
     synchronized Optional<T> poll() {
+        if (!running && Instant.now().isAfter(expiryTime)) {
+            value = null;
+            attempted = false;
+        }
         if (!running && System.nanoTime() - dueNanos >= 0) {
             running = true;
             startNanos = System.nanoTime();
@@ -64,10 +73,14 @@ final class PolledValue<T> {
 
     private synchronized void storeResult(@Nullable T result) {
         long nowNanos = System.nanoTime();
-        value = result;
+        value = isTimedOut() ? null : result;
         attempted = true;
         running = false;
-        long pauseNanos = result == null ? 0 : idleFactor * (nowNanos - startNanos);
-        dueNanos = nowNanos + Math.clamp(pauseNanos, MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos());
+        long pauseNanos = Math.clamp(
+                result == null ? 0 : idleFactor * (nowNanos - startNanos),
+                MIN_INTERVAL.toNanos(),
+                MAX_INTERVAL.toNanos());
+        dueNanos = nowNanos + pauseNanos;
+        expiryTime = Instant.now().plusNanos(pauseNanos).plus(MAX_REFRESH_DELAY);
     }
 }

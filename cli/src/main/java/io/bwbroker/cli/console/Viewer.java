@@ -7,12 +7,14 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.OperatorClient;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,10 +70,16 @@ record Viewer(
                         options.readOnly);
     }
 
+    /** Returns the directory of the first domain that answers. The clients' own timeouts limit the wait. */
     Directory fetchDirectory() {
-        return federation != null
-                ? federation.getDirectory()
-                : operators.firstEntry().getValue().getDirectory();
+        if (federation != null) {
+            return federation.getDirectory();
+        }
+        return BrokerCalls.callAny(
+                operators.values().stream()
+                        .<Callable<Directory>>map(operator -> operator::getDirectory)
+                        .toList(),
+                Duration.ofMillis(Long.MAX_VALUE));
     }
 
     FederationClient requireCustomer() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.NoSuchElementException;
@@ -18,6 +19,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -70,8 +72,36 @@ final class Browser implements AutoCloseable {
         });
     }
 
-    void acceptDialog() {
-        driver.switchTo().alert().accept();
+    /** Clicks twice at one position, slowly enough for the first click to get its answer. */
+    void doubleClick(String selector) throws InterruptedException {
+        retryUntilSuccess(() -> new Actions(driver)
+                .moveToElement(findElement(selector))
+                .click()
+                .pause(Duration.ofMillis(400))
+                .click()
+                .perform());
+    }
+
+    /** Returns the text of the dialog. */
+    String acceptDialog() {
+        Alert dialog = driver.switchTo().alert();
+        String text = dialog.getText();
+        dialog.accept();
+        return text;
+    }
+
+    void clickButton(String containerSelector, String label) throws InterruptedException {
+        retryUntilSuccess(() -> findElement(containerSelector)
+                .findElement(By.xpath(".//button[.='" + label + "']"))
+                .click());
+    }
+
+    String getText(String selector) {
+        return findElement(selector).getText();
+    }
+
+    void openUrl(String url) {
+        driver.get(url);
     }
 
     void reloadPage() {

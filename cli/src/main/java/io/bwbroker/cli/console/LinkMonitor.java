@@ -1,0 +1,125 @@
+package io.bwbroker.cli.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OperatorClient.LinkLoad;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Reads the load and the maintenance windows of one domain's links. Thread-safe. */
+final class LinkMonitor {
+    private static final int CALENDAR_STEP_COUNT = 144;
+    /** Each window costs one call, so a domain with many is asked less often. */
+    private static final int WINDOW_PEAKS_IDLE_FACTOR = 10;
+
+    private static final Duration WINDOW_PEAKS_TIMEOUT = Duration.ofMinutes(1);
+
+    record MaintenanceWindow(String link, Instant start, Instant end, long capacityMbps) {}
+
+    record CalendarStep(Instant time, long committedMbps, long totalMbps) {}
+
+    record Calendar(List<CalendarStep> steps, List<MaintenanceWindow> windows) {}
+
+    /**
+     * @param utilization the highest ratio of load to capacity from now on; 1 if the capacity is 0 at any time
+     * @param windows those that have not ended
+     */
+    record LinkState(
+            String id,
+            long capacityMbps,
+            long peakCommittedMbps,
+            long peakTotalMbps,
+            double utilization,
+            List<MaintenanceWindow> windows) {}
+
+    private record Listings(List<LinkLoad> loads, List<MaintenanceWindow> windows) {}
+
+    private final OperatorClient client;
+    private final PolledValue<Listings> listings;
+    private final PolledValue<Map<MaintenanceWindow, Long>> windowPeaks =
+            new PolledValue<>(this::fetchWindowPeaks, WINDOW_PEAKS_TIMEOUT, WINDOW_PEAKS_IDLE_FACTOR);
+
+    LinkMonitor(OperatorClient client, Duration timeout) {
+        this.client = client;
+        this.listings = new PolledValue<>(() -> new Listings(client.listLinks(), listOpenWindows()), timeout, 0);
+    }
+
+    static Calendar fetchCalendar(OperatorClient client, String linkId, Instant from, Instant to) {
+        return new Calendar(
+                listSteps(client, linkId, from, to, CALENDAR_STEP_COUNT),
+                listWindows(client).stream()
+                        .filter(window -> window.link().equals(linkId)
+                                && window.start().isBefore(to)
+                                && window.end().isAfter(from))
+                        .toList());
+    }
+
+    /** Returns nothing while the loads are unknown. */
+    Optional<List<LinkState>> pollLinks() {
+        return listings.poll().map(current -> {
+            Map<MaintenanceWindow, Long> peaks =
+                    current.windows().isEmpty() ? Map.of() : windowPeaks.poll().orElse(Map.of());
+            Map<String, List<MaintenanceWindow>> windowsByLink =
+                    current.windows().stream().collect(Collectors.groupingBy(MaintenanceWindow::link));
+            return current.loads().stream()
+                    .map(load -> createState(load, windowsByLink.getOrDefault(load.id(), List.of()), peaks))
+                    .toList();
+        });
+    }
+
+    /** The link's own peak is the upper bound for a window that {@code peaksMbps} lacks. */
+    private static LinkState createState(
+            LinkLoad load, List<MaintenanceWindow> windows, Map<MaintenanceWindow, Long> peaksMbps) {
+        double utilization = computeUtilization(load.peakTotalMbps(), load.capacityMbps());
+        for (MaintenanceWindow window : windows) {
+            long peakMbps = peaksMbps.getOrDefault(window, load.peakTotalMbps());
+            utilization = Math.max(utilization, computeUtilization(peakMbps, window.capacityMbps()));
+        }
+        return new LinkState(
+                load.id(), load.capacityMbps(), load.peakCommittedMbps(), load.peakTotalMbps(), utilization, windows);
+    }
+
+    private static double computeUtilization(long loadMbps, long capacityMbps) {
+        return loadMbps >= capacityMbps ? 1 : (double) loadMbps / capacityMbps;
+    }
+
+    private Map<MaintenanceWindow, Long> fetchWindowPeaks() {
+        Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        Map<MaintenanceWindow, Long> peaksMbps = new HashMap<>();
+        for (MaintenanceWindow window : listOpenWindows()) {
+            if (window.capacityMbps() > 0) {
+                Instant from = window.start().isAfter(now) ? window.start() : now;
+                listSteps(client, window.link(), from, window.end(), 1)
+                        .forEach(step -> peaksMbps.put(window, step.totalMbps()));
+            }
+        }
+        return peaksMbps;
+    }
+
+    private List<MaintenanceWindow> listOpenWindows() {
+        Instant now = Instant.now();
+        return listWindows(client).stream()
+                .filter(window -> window.end().isAfter(now))
+                .toList();
+    }
+
+    private static List<MaintenanceWindow> listWindows(OperatorClient client) {
+        return client.list("/v1/domain/maintenance", MaintenanceWindow.class);
+    }
+
+    private static List<CalendarStep> listSteps(
+            OperatorClient client, String linkId, Instant from, Instant to, int stepCount) {
+        return client.list(
+                "/v1/domain/links/%s/calendar?from=%s&to=%s&steps=%s"
+                        .formatted(URLEncoder.encode(linkId, UTF_8), from, to, stepCount),
+                CalendarStep.class);
+    }
+}

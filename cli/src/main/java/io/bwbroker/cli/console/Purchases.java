@@ -1,0 +1,118 @@
+package io.bwbroker.cli.console;
+
+import io.bwbroker.cli.schedule.BookCommand;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.OutcomeUnknownException;
+import io.bwbroker.client.Quote;
+import io.bwbroker.client.RejectedException;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The calls that quote and buy. The page sets {@code retry} when it repeats a purchase. Without it the request ID must
+ * be unused, so that an earlier outcome is never shown as a new one.
+ */
+record Purchases(Viewer viewer, ReservationIndex index) {
+    /** Leaves room for the suffix of an extension in a request ID of 128 characters. */
+    private static final int MAX_PREFIX_LENGTH = 120;
+
+    /** Returns the quote of the primary path, followed by that of the backup if one is requested. */
+    List<Quote> quoteFeed(Parameters parameters) {
+        BrokerClient origin = viewer.requireOrigin(findOrigin(parameters));
+        boolean backup = parameters.getFlag("backup");
+        Quote primary =
+                origin.quote(createRequest(parameters).protectable(backup).build());
+        List<Quote> quotes = new ArrayList<>(List.of(primary));
+        if (backup && primary.available()) {
+            quotes.add(origin.quote(createRequest(parameters)
+                    .start(primary.start())
+                    .diverseFromPath(primary.path())
+                    .build()));
+        }
+        return quotes;
+    }
+
+    /** Returns the primary reservation, followed by the backup if one is requested. */
+    List<Reservation> bookFeed(Parameters parameters) {
+        BrokerClient origin = viewer.requireWritableOrigin(findOrigin(parameters));
+        String requestId = parameters.getText("request_id");
+        String backupId = requestId + BookCommand.BACKUP_SUFFIX;
+        boolean backup = parameters.getFlag("backup");
+        checkUnused(origin, parameters, backup ? List.of(requestId, backupId) : List.of(requestId));
+        Parameters primaryLimit = parameters.getObject("primary_limit");
+        ReservationRequest.Builder primaryRequest =
+                createRequest(parameters).protectable(backup && !primaryLimit.hasField("path"));
+        Reservation primary =
+                index.updateReservation(origin.reserve(requestId, applyLimit(primaryRequest, primaryLimit)));
+        if (!backup || !primary.isConfirmed()) {
+            return List.of(primary);
+        }
+        ReservationRequest backupRequest = applyLimit(
+                ReservationRequest.between(primary.source(), primary.destination(), primary.mbps())
+                        .start(primary.start())
+                        .end(primary.end())
+                        .diverseFrom(requestId),
+                parameters.getObject("backup_limit"));
+        try {
+            return List.of(primary, index.updateReservation(origin.reserve(backupId, backupRequest)));
+        } catch (RejectedException failure) {
+            throw new HttpException(422, requestId + " is booked, but its backup is not: " + failure.getMessage());
+        }
+    }
+
+    Reservation extendReservation(Parameters parameters) {
+        BrokerClient origin = viewer.requireWritableOrigin(parameters.getText("origin"));
+        String requestId = parameters.getText("request_id");
+        checkUnused(origin, parameters, List.of(requestId));
+        return index.updateReservation(origin.extend(
+                requestId, parameters.getText("extends"), Duration.ofSeconds(parameters.getCount("duration_s"))));
+    }
+
+    /** Returns the first unused one of "match:x1", "match:x2" and so on, for "match" and for its extensions. */
+    String findExtensionId(Parameters parameters) {
+        BrokerClient origin = viewer.requireOrigin(parameters.getText("origin"));
+        String feedId = parameters.getText("request_id").replaceFirst(":x\\d{1,6}$", "");
+        String prefix = feedId.substring(0, Math.min(feedId.length(), MAX_PREFIX_LENGTH)) + ":x";
+        int number = 1;
+        while (origin.get(prefix + number).isPresent()) {
+            number++;
+        }
+        return prefix + number;
+    }
+
+    private String findOrigin(Parameters parameters) {
+        try {
+            return viewer.requireCustomer().findOrigin(parameters.getText("source"));
+        } catch (OutcomeUnknownException failure) {
+            throw failure;
+        } catch (BrokerException failure) {
+            throw new HttpException(400, String.valueOf(failure.getMessage()));
+        }
+    }
+
+    private static void checkUnused(BrokerClient origin, Parameters parameters, List<String> requestIds) {
+        for (String requestId : requestIds) {
+            if (!parameters.getFlag("retry") && origin.get(requestId).isPresent()) {
+                throw new HttpException(409, "The request ID " + requestId + " is already used. Nothing was bought.");
+            }
+        }
+    }
+
+    /** {@code limit} has the path and the price that the page showed, or is empty if it showed no quote. */
+    private static ReservationRequest applyLimit(ReservationRequest.Builder request, Parameters limit) {
+        return request.path(limit.hasField("path") ? limit.getTexts("path") : null)
+                .maxPriceMicros(limit.hasField("max_price_micros") ? limit.getMicros("max_price_micros") : null)
+                .build();
+    }
+
+    private static ReservationRequest.Builder createRequest(Parameters parameters) {
+        return ReservationRequest.between(
+                        parameters.getText("source"), parameters.getText("destination"), parameters.getCount("mbps"))
+                .start(parameters.hasField("start") ? parameters.getTime("start") : null)
+                .duration(Duration.ofSeconds(parameters.getCount("duration_s")));
+    }
+}
