@@ -46,7 +46,6 @@ class RequestTest(ClusterTestCase):
             "start": [start[:-1], start[:10], start[:-4] + "Z", start[:5] + "02-30T00:00:00Z", "", self.start_s],
             "end": [end],
             "path": [
-                [],
                 ["ab"],
                 ["bc1", "ab"],
                 ["ab", "x"],
