@@ -29,6 +29,11 @@ final class Authenticator {
                 && authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length());
     }
 
+    /** {@code authorization} must satisfy {@link #isBearer}. */
+    static String parseToken(AsciiString authorization) {
+        return authorization.toString(SCHEME_PREFIX.length()).strip();
+    }
+
     /** A new {@code config} drops all cached results. */
     @Nullable
     Credential findCredential(Exchange exchange, DomainConfig config) {
@@ -48,8 +53,7 @@ final class Authenticator {
                 return verified.credential();
             }
         }
-        String token = authorization.toString(SCHEME_PREFIX.length()).strip();
-        Credential credential = credentialsByHash.get(Tokens.hashToken(token));
+        Credential credential = credentialsByHash.get(Tokens.hashToken(parseToken(authorization)));
         if (credential != null) {
             if (verifiedHeaders.size() == MAX_VERIFIED_COUNT) {
                 verifiedHeaders.removeLast();

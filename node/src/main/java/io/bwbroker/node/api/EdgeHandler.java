@@ -7,6 +7,7 @@ import io.bwbroker.node.api.http.ConnectionSet;
 import io.bwbroker.node.api.http.Exchange;
 import io.bwbroker.node.api.metrics.ApiCounters;
 import io.netty.util.AsciiString;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ final class EdgeHandler implements ConnectionSet.Handler {
     @Override
     public void inspectHead(ClientExchange exchange) {
         if (authenticator.findCredential(exchange, dispatcher.getPublishedView().config()) != null) {
-            exchange.getConnection().moveTo(authenticatedSet);
+            moveConnection(exchange);
         }
     }
 
@@ -62,7 +63,7 @@ final class EdgeHandler implements ConnectionSet.Handler {
                 new SharedCalls.Request(TOKEN_CHECK_PATH, exchange.getAuthorization(), exchange.isForwarded());
         exchange.getConnection().awaitResponse(exchange, tokenChecks.submitRequest(check), response -> {
             if (response.status() == 200) {
-                exchange.getConnection().moveTo(authenticatedSet);
+                moveConnection(exchange);
                 exchange.dispatch();
             } else {
                 exchange.respond(response);
@@ -91,6 +92,14 @@ final class EdgeHandler implements ConnectionSet.Handler {
     @Override
     public void reportFatalError(Throwable error) {
         context.fatalErrorHandler().accept(error);
+    }
+
+    /** A follower's connection carries the calls of all tokens, so it does not share the turns of the first one. */
+    private void moveConnection(ClientExchange exchange) {
+        String caller = exchange.isForwarded()
+                ? ""
+                : Authenticator.parseToken(Objects.requireNonNull(exchange.getAuthorization()));
+        exchange.getConnection().moveTo(authenticatedSet, caller);
     }
 
     private void answerPublicCall(ClientExchange exchange, Route route) {

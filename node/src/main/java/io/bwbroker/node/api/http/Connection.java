@@ -6,6 +6,7 @@ import io.bwbroker.node.network.Channels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -43,6 +44,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final Deque<Runnable> tasks = new ArrayDeque<>(1);
     private final Map<ClientExchange, CompletableFuture<Response>> awaitedResults = new LinkedHashMap<>();
     private ConnectionSet connectionSet;
+
+    /** Connections with an equal value share their turns. It is the source address until the move. */
+    private Object caller;
+
     private @Nullable Protocol protocol;
     private boolean member;
     private boolean suspended;
@@ -57,6 +62,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     Connection(ConnectionSet connectionSet, Channel channel) {
         this.connectionSet = connectionSet;
         this.channel = channel;
+        this.caller = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.flush = new DeferredFlush(channel);
         this.lastActiveMs = getTimeMs();
         joinSet();
@@ -88,11 +94,12 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** Continues the connection, and every request that has not been dispatched, in {@code target}. */
-    public void moveTo(ConnectionSet target) {
+    public void moveTo(ConnectionSet target, Object authenticatedCaller) {
         if (moveRequested) {
             return;
         }
         moveRequested = true;
+        caller = authenticatedCaller;
         // The task follows the current read, and precedes the requests in it.
         tasks.addFirst(() -> {
             suspend();
@@ -225,7 +232,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private void queueTurn() {
         if (!turnQueued && !suspended) {
             turnQueued = true;
-            connectionSet.getScheduler().queueTurn(this::runTurn);
+            connectionSet.getScheduler().queueTurn(caller, this::runTurn);
         }
     }
 

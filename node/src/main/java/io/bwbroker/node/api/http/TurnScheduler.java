@@ -2,18 +2,21 @@ package io.bwbroker.node.api.http;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the time for which client input occupies an event loop. Work runs at once until it has used a time slice. The
- * rest waits for later iterations of the loop, in which the connections take turns.
+ * rest waits for later iterations of the loop, in which the callers take turns, and within a caller its connections.
  */
 final class TurnScheduler {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final EventLoop eventLoop;
-    private final Queue<Runnable> turns = new ArrayDeque<>();
+    private final SequencedMap<Object, Queue<Runnable>> turnsByCaller = new LinkedHashMap<>();
     private long usedNanos;
     private long startNanos;
     private boolean running;
@@ -46,8 +49,8 @@ final class TurnScheduler {
     }
 
     /** {@code turn} must return soon after {@link #hasTime} has become false. */
-    void queueTurn(Runnable turn) {
-        turns.add(turn);
+    void queueTurn(Object caller, Runnable turn) {
+        turnsByCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>()).add(turn);
         scheduleSlice();
     }
 
@@ -64,8 +67,13 @@ final class TurnScheduler {
         usedNanos = 0;
         beginWork();
         try {
-            while (!turns.isEmpty() && hasTime()) {
-                turns.remove().run();
+            while (!turnsByCaller.isEmpty() && hasTime()) {
+                Map.Entry<Object, Queue<Runnable>> entry = turnsByCaller.pollFirstEntry();
+                Runnable turn = entry.getValue().remove();
+                if (!entry.getValue().isEmpty()) {
+                    turnsByCaller.put(entry.getKey(), entry.getValue());
+                }
+                turn.run();
             }
         } finally {
             endWork();
