@@ -44,6 +44,7 @@ public final class ConfigRoutes {
     private record Edit(ConfigChange.Builder change, Response response) {}
 
     private final ApiContext context;
+    private CompletableFuture<Boolean> lastEditAnswered = CompletableFuture.completedFuture(true);
 
     public ConfigRoutes(ApiContext context) {
         this.context = context;
@@ -75,14 +76,26 @@ public final class ConfigRoutes {
     /** {@code prepareEdit} runs on a worker thread, since it may compile CEL, parse certificates or load classes. */
     private Route createEditRoute(String method, String name, Function<Call, Edit> prepareEdit) {
         return createRoute(
-                method, name, call -> runOnWorker(call, () -> prepareEdit.apply(call), edit -> commitEdit(call, edit)));
+                method,
+                name,
+                call -> runOnWorker(call, () -> prepareEdit.apply(call), edit -> enqueueEdit(call, edit)));
     }
 
-    private void commitEdit(Call call, Edit edit) {
+    /** One change is in progress at a time, so a burst of them cannot keep signals and Raft from the state thread. */
+    private void enqueueEdit(Call call, Edit edit) {
+        CompletableFuture<Boolean> previous = lastEditAnswered;
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        lastEditAnswered = answered;
+        call.await(previous, _ -> commitEdit(call, edit, answered));
+    }
+
+    private void commitEdit(Call call, Edit edit, CompletableFuture<Boolean> answered) {
         ConfigChange change = DescriptorSerials.assignSerial(
                 edit.change().build(), context.broker().getLocalView().getTimeMs());
         call.<DomainConfig>callBroker(
-                callback -> context.broker().changeConfig(call.getCredential().getId(), change, callback),
+                callback -> context.broker()
+                        .changeConfig(
+                                call.getCredential().getId(), change, callback.andThen(_ -> answered.complete(true))),
                 _ -> call.respond(edit.response()));
     }
 
