@@ -22,7 +22,7 @@ public record BrokerOptions(
             new BrokerOptions(ContentionPolicy.PRIORITY, true, 512, 1_000_000, 60_000);
 
     /** Twice what one reservation at distinct times takes, so that the calendars leave half of the heap free. */
-    private static final int HEAP_BYTES_PER_RESERVATION = 880;
+    private static final int HEAP_BYTES_PER_RESERVATION = 384;
 
     /** What a domain does with a HOLD when only other holds are in its way. See journal/contention.md. */
     public enum ContentionPolicy {

@@ -14,7 +14,7 @@ class BrokerOptionsTest {
 
     @Test
     void propertiesOverrideTheDefaults() {
-        assertThat(BrokerOptions.fromProperties(properties, 880_000_000)).isEqualTo(BrokerOptions.DEFAULT);
+        assertThat(BrokerOptions.fromProperties(properties, 384_000_000)).isEqualTo(BrokerOptions.DEFAULT);
 
         properties.setProperty("bwbroker.contentionPolicy", "backoff");
         properties.setProperty("bwbroker.earlyCrankback", "false");

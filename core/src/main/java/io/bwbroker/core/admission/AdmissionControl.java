@@ -165,7 +165,7 @@ public final class AdmissionControl {
         boolean contended = false;
         for (String linkId : allocation.getLinksList()) {
             LinkCalendar calendar = calendars.apply(linkId);
-            if (calendar.getFreeMbps(startS, endS) < allocation.getMbps()) {
+            if (!calendar.hasRoom(startS, endS, allocation.getMbps())) {
                 contended = true;
                 if (calendar.getUncommittedMbps(startS, endS) < allocation.getMbps()) {
                     // The detail crosses domains, so it does not reveal the capacity or the load.

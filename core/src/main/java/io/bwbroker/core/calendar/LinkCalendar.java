@@ -45,6 +45,12 @@ public final class LinkCalendar {
         return getRemainingMbps(total, startS, endS);
     }
 
+    /** Returns whether {@link #getFreeMbps} is at least {@code mbps}. It reads no calendar on a link that is far from full. */
+    public boolean hasRoom(long startS, long endS, long mbps) {
+        return (maintenanceWindows.isEmpty() && total.getPeakBound() + mbps <= capacityMbps)
+                || getFreeMbps(startS, endS) >= mbps;
+    }
+
     public void prune(long horizonS) {
         committed.prune(horizonS);
         total.prune(horizonS);

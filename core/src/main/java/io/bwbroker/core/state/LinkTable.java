@@ -62,8 +62,8 @@ public final class LinkTable {
     /** Enforces the first promise: committed plus held load never exceeds a capacity. */
     void checkRoom(Allocation allocation) {
         for (String linkId : allocation.getLinksList()) {
-            long freeMbps = getFreeMbps(linkId, allocation);
-            if (allocation.getMbps() > freeMbps) {
+            if (!getCalendar(linkId).hasRoom(allocation.getStartS(), allocation.getEndS(), allocation.getMbps())) {
+                long freeMbps = getFreeMbps(linkId, allocation);
                 throw new IllegalStateException("mbps=" + allocation.getMbps() + " of " + allocation.getReservationId()
                         + " exceeds freeMbps=" + freeMbps + " on linkId=" + linkId);
             }

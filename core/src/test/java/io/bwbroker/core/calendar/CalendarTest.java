@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.proto.MaintenanceWindow;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -45,6 +46,39 @@ class CalendarTest {
                             .max()
                             .orElseThrow());
         }
+    }
+
+    /** The tree grows to three levels and shrinks to none, with runs of additions between the queries. */
+    @Property(tries = 20)
+    void matchesOneCounterPerSecondWhileGrowingAndShrinking(@ForAll long seed) {
+        Random random = new Random(seed);
+        Calendar calendar = new Calendar();
+        long[] expectedLoads = new long[20_000];
+        List<Booking> bookings = new ArrayList<>();
+        for (int i = 0; i < 4_000; i++) {
+            int startS = random.nextInt(expectedLoads.length - 500);
+            bookings.add(createBooking(random, startS, startS + 500));
+        }
+        for (int sign : List.of(1, -1)) {
+            Collections.shuffle(bookings, random);
+            for (Booking booking : bookings) {
+                calendar.add(booking.startS, booking.endS, sign * booking.load);
+                for (int second = booking.startS; second < booking.endS; second++) {
+                    expectedLoads[second] += sign * booking.load;
+                }
+                if (random.nextInt(20) == 0) {
+                    assertThat(calendar.getPeakBound())
+                            .isGreaterThanOrEqualTo(
+                                    Arrays.stream(expectedLoads).max().orElseThrow());
+                    Booking query = createBooking(random, 0, expectedLoads.length);
+                    assertThat(calendar.getPeak(query.startS, query.endS))
+                            .isEqualTo(Arrays.stream(expectedLoads, query.startS, query.endS)
+                                    .max()
+                                    .orElseThrow());
+                }
+            }
+        }
+        assertThat(calendar.getPeak(0, Long.MAX_VALUE)).isZero();
     }
 
     @Test

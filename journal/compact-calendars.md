@@ -1,0 +1,35 @@
+# Compact calendars
+
+## Problem
+
+A reservation at distinct times took 440 bytes in the calendars: two links, two loads each, two AVL nodes each. 1.16 million of them exhausted
+a heap of 512 MiB, also after a restart. A limit on live reservations stops that growth, but a directory that already holds them must still open.
+The calendars were also 12% of a hot leader's time.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| One tree with a column for each load | About 150 bytes by estimate, but every caller names one of the two loads. Not built. |
+| Committed load in a tree, holds in a list | Half the memory, but an exact total costs one query per hold, and a neighbour chooses that number. Not built. |
+| **A B+ tree of `long` arrays for each load, a buffer of 32 additions, and an upper bound of the peak** | Chosen. A link that is far from full admits without reading a tree, and a cold node updates a tree once for 32 additions. |
+
+Arrays grow by four elements and sparse neighbours are merged, so booking many and releasing most leaves no more per reservation.
+
+## Figures
+
+`CalendarBenchmark`, with C1, three alternating runs on a machine that other builds were using. Every start and end is distinct, which is the worst case.
+
+| Reservations | Before | After |
+| --- | --- | --- |
+| 1,000,000: bytes each | 426 | 191 |
+| 1,000,000: µs each | 20.7, 22.2, 26.5 | 19.0, 21.8, 17.7 |
+| 10,000: µs each | 7.6, 4.6, 4.7 | 4.3, 4.2, 4.5 |
+
+We had expected the time to halve too. In this loop it did not: an update sums up to 48 elements on each level. The gain that the buffer is meant for,
+fewer cache misses per wake-up, does not show in a loop.
+
+## The limit on live reservations
+
+A domain admits one live reservation for each 384 bytes of its leader's heap, twice the worst case. One neighbour may have half of them and one
+customer a quarter. With equal shares, one customer would use up its origin's share in the next domain, and so block that origin's other customers.
