@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
@@ -37,6 +38,10 @@ final class Database implements AutoCloseable {
     private static final int MAX_PAGE_BYTES = 256 << 10;
     /** A larger database is verified block by block as it is read, which keeps the restart time bounded. */
     private static final long MAX_VERIFIED_BYTES = 256 << 20;
+
+    /** RocksDB reports a table file or a manifest record of a later version as corruption, with these texts. */
+    private static final Pattern UNSUPPORTED_FORMAT =
+            Pattern.compile("unsupported (format_version|checksum type)|VersionEdit: unknown tag");
 
     static final class ClosedException extends IllegalStateException {
         private static final long serialVersionUID = 1L;
@@ -226,6 +231,9 @@ final class Database implements AutoCloseable {
     private RuntimeException convertException(RocksDBException exception) {
         String message = "store failed: directory=" + directory + ": " + exception.getMessage();
         Status status = exception.getStatus();
+        if (UNSUPPORTED_FORMAT.matcher(message).find()) {
+            return new UnsupportedFormatException(message + "; a later release may have written it");
+        }
         // RocksDB reports a missing file as an I/O error, and a missing CURRENT file as an invalid argument.
         boolean missingFile = message.contains("No such file or directory") || message.contains("does not exist");
         return missingFile || (status != null && status.getCode() == Status.Code.Corruption)

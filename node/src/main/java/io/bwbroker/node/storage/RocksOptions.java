@@ -10,6 +10,9 @@ import org.rocksdb.RateLimiter;
 
 /** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md). */
 final class RocksOptions {
+    /** Pinned, so that a newer library keeps writing files that the previous release can read. */
+    private static final int TABLE_FORMAT_VERSION = 7;
+
     private static final long MEMTABLE_BYTES = 4 << 20;
     private static final long BLOCK_CACHE_BYTES = 2 << 20;
     private static final double FILTER_BITS_PER_KEY = 12;
@@ -27,6 +30,7 @@ final class RocksOptions {
             return new Options()
                     // Filters and indexes stay outside the cache, so that a lookup of a new key never waits for them.
                     .setTableFormatConfig(new BlockBasedTableConfig()
+                            .setFormatVersion(TABLE_FORMAT_VERSION)
                             .setBlockCache(cache)
                             .setFilterPolicy(filter)
                             .setBlockSize(16 << 10))

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 public final class UnsupportedFormatException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    private UnsupportedFormatException(String message) {
+    UnsupportedFormatException(String message) {
         super(message);
     }
 

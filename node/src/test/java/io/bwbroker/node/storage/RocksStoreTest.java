@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,25 @@ class RocksStoreTest {
         }
         TestDirectory.flipBit(file, 100);
         assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+    }
+
+    /** A table file ends with its format version, 4 bytes in little-endian order, and a magic number of 8 bytes. */
+    @Test
+    void tableFileOfALaterFormatIsNotReportedAsCorruption() throws IOException {
+        createStore();
+        Path tableFile;
+        try (Stream<Path> paths = Files.walk(directory)) {
+            tableFile = paths.filter(path -> path.toString().endsWith(".sst"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        byte[] content = Files.readAllBytes(tableFile);
+        assertThat(content[content.length - 12]).isEqualTo((byte) 7);
+        content[content.length - 12] = 99;
+        Files.write(tableFile, content);
+        assertThatThrownBy(this::openStore)
+                .isInstanceOf(UnsupportedFormatException.class)
+                .hasMessageContaining("format_version");
     }
 
     @Test
