@@ -10,6 +10,8 @@ public interface DurableRaftLog extends RaftLog {
     /** Returns the end of the prefix that survives a power loss. A truncation lowers it, durably, before it returns. */
     long getDurableEndOffset();
 
+    SyncTimer getSyncTimer();
+
     /** While enabled, {@code flush(false)} only starts a sync. {@code flush(true)} always waits for it. */
     void setBackgroundFlush(boolean enabled);
 

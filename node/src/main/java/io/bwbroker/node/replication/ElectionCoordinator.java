@@ -46,7 +46,9 @@ final class ElectionCoordinator {
     private final QuorumState quorum;
     private final MemberLinks links;
     private final LostDiskGuard guard;
-    private final BooleanSupplier storeComplete;
+    private final LeadershipTransfer transfer;
+    /** Whether the store is complete and the log has not diverged. */
+    private final BooleanSupplier stateUsable;
 
     private final BitSet contactedMembers = new BitSet();
     private long witnessDeadlineMs = Long.MAX_VALUE;
@@ -72,7 +74,8 @@ final class ElectionCoordinator {
             RaftEngine engine,
             MemberLinks links,
             LostDiskGuard guard,
-            BooleanSupplier storeComplete) {
+            LeadershipTransfer transfer,
+            BooleanSupplier stateUsable) {
         this.environment = environment;
         this.options = options;
         this.clock = clock;
@@ -81,11 +84,12 @@ final class ElectionCoordinator {
         this.quorum = engine.getQuorum();
         this.links = links;
         this.guard = guard;
-        this.storeComplete = storeComplete;
+        this.transfer = transfer;
+        this.stateUsable = stateUsable;
     }
 
     boolean isElectable() {
-        return !guard.isExcluded() && storeComplete.getAsBoolean();
+        return !guard.isExcluded() && stateUsable.getAsBoolean();
     }
 
     void handleHeader(int senderIndex, MessageHeader header) {
@@ -239,8 +243,7 @@ final class ElectionCoordinator {
             return;
         }
         VoteResponseData response = (VoteResponseData) engine.handleRequest(request.data());
-        boolean granted = !response.topics().isEmpty()
-                && response.topics().getFirst().partitions().getFirst().voteGranted();
+        boolean granted = isGranted(response);
         trackState();
         if (granted && isPreVote(request.data()) && (!preVoteSent || isBetterCandidate(senderIndex))) {
             yieldDeadlineMs = clock.milliseconds() + YIELD_MS;
@@ -255,6 +258,10 @@ final class ElectionCoordinator {
 
     private boolean mayVoteFor(int candidateIndex) {
         if (clock.milliseconds() < witnessDeadlineMs || guard.isExcluded()) {
+            return false;
+        }
+        int preferredIndex = transfer.getPreferredCandidate();
+        if (preferredIndex != LeadershipTransfer.ANY_MEMBER && preferredIndex != candidateIndex) {
             return false;
         }
         // A rollback that no record shows yet must not elect a log that lacks what another reachable member holds.
@@ -285,7 +292,12 @@ final class ElectionCoordinator {
         return request instanceof VoteRequestData && getPartition(request).preVote();
     }
 
-    private static VoteRequestData.PartitionData getPartition(ApiMessage request) {
+    static boolean isGranted(VoteResponseData response) {
+        return !response.topics().isEmpty()
+                && response.topics().getFirst().partitions().getFirst().voteGranted();
+    }
+
+    static VoteRequestData.PartitionData getPartition(ApiMessage request) {
         return ((VoteRequestData) request).topics().getFirst().partitions().getFirst();
     }
 }

@@ -51,7 +51,11 @@ final class ElectionStore implements QuorumStateStore {
 
     @Override
     public Optional<ElectionState> readElectionState() {
-        Optional<ReplicaKey> votedKey = election.votedIndex == NONE
+        // The library restarts a member that voted for itself as a candidate, and then throws when it hears of the
+        // term's leader. A member that knows the leader grants no vote in that term, so it needs no record of one.
+        boolean lostElection =
+                election.votedIndex == localIndex && election.leaderIndex != NONE && election.leaderIndex != localIndex;
+        Optional<ReplicaKey> votedKey = election.votedIndex == NONE || lostElection
                 ? Optional.empty()
                 : Optional.of(ReplicaKey.of(election.votedIndex, ReplicaKey.NO_DIRECTORY_ID));
         if (election.leaderIndex != NONE) {

@@ -10,6 +10,7 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.raft.Isolation;
+import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /** Applies committed records to the state machine and the store. */
 final class EntryApplier {
@@ -27,6 +28,9 @@ final class EntryApplier {
     private final Runnable restorer;
     private final Consumer<byte[]> entryConsumer;
     private LogPosition position = LogPosition.START;
+    /** A committed position that the library may not know of. */
+    private LogPosition recordedCommit = LogPosition.START;
+
     private long appliedBytes;
 
     EntryApplier(ReplicaStorage storage, StateMachine stateMachine) {
@@ -48,6 +52,21 @@ final class EntryApplier {
 
     LogPosition getPosition() {
         return position;
+    }
+
+    /** Returns the latest position that has been applied or passed to {@link #recordCommit}. */
+    LogPosition getCommittedPosition() {
+        return recordedCommit.offset() > position.offset() ? recordedCommit : position;
+    }
+
+    /** Records that the log before {@code committed} is committed, if the local log ends in the same entry there. */
+    void recordCommit(LogPosition committed) {
+        OffsetAndEpoch termEnd = log.endOffsetForEpoch(committed.term());
+        if (committed.offset() > recordedCommit.offset()
+                && termEnd.epoch() == committed.term()
+                && termEnd.offset() >= committed.offset()) {
+            recordedCommit = committed;
+        }
     }
 
     /** Returns the size of the log that was applied since start-up. */

@@ -3,11 +3,9 @@ package io.bwbroker.node.replication;
 import io.bwbroker.core.StateMachine;
 import org.apache.kafka.raft.QuorumState;
 
-/** Tells the state machine when it has leadership, paces its entries, and hands leadership over. */
+/** Tells the state machine when it has leadership, and paces its entries. */
 final class EntryProposer {
     private static final int NOT_LEADING = -1;
-    /** How long a hand-over waits for the entries in flight before the leader resigns anyway. */
-    private static final long TRANSFER_TIMEOUT_MS = 200;
 
     private final ReplicaOptions options;
     private final ReplicaClock clock;
@@ -22,8 +20,6 @@ final class EntryProposer {
 
     /** Since when the state machine has had unproposed records, or 0. */
     private long deferredSinceMs;
-    /** When a hand-over ends in a resignation at the latest, or 0 if none is in progress. */
-    private long transferDeadlineMs;
 
     private long proposedEntryCount;
 
@@ -47,10 +43,6 @@ final class EntryProposer {
         return leadingTerm != NOT_LEADING;
     }
 
-    boolean isTransferring() {
-        return transferDeadlineMs != 0;
-    }
-
     long getProposedEntryCount() {
         return proposedEntryCount;
     }
@@ -61,7 +53,6 @@ final class EntryProposer {
         if (isLeading() && (!quorum.isLeader() || quorum.epoch() != leadingTerm)) {
             leadingTerm = NOT_LEADING;
             deferredSinceMs = 0;
-            transferDeadlineMs = 0;
             applier.clearProposals();
             stateMachine.onLeadershipLost();
         }
@@ -71,14 +62,8 @@ final class EntryProposer {
         }
     }
 
-    void beginTransfer() {
-        if (isLeading() && !isTransferring()) {
-            transferDeadlineMs = clock.readElapsedMs() + TRANSFER_TIMEOUT_MS;
-        }
-    }
-
-    /** Proposes an entry if one is due, and returns the delay until the next one may be. */
-    long poll() {
+    /** Proposes an entry if one is due and no {@code transferInProgress}. Returns the delay until the next may be. */
+    long poll(boolean transferInProgress) {
         if (!isLeading()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
@@ -88,12 +73,8 @@ final class EntryProposer {
             roundInProgress = false;
             pacer.recordCommit(nowMs);
         }
-        if (isTransferring()) {
-            if (inFlightCount > 0 && nowMs < transferDeadlineMs) {
-                return transferDeadlineMs - nowMs;
-            }
-            engine.resignLeadership();
-            return 0;
+        if (transferInProgress) {
+            return ReplicaClock.NO_DEADLINE_MS;
         }
         StateMachine.Urgency urgency = stateMachine.getUrgency();
         if (urgency == StateMachine.Urgency.NONE) {

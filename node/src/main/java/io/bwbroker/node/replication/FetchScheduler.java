@@ -53,6 +53,7 @@ final class FetchScheduler {
     private final DurableRaftLog log;
     private final RaftEngine engine;
     private final MemberLinks links;
+    private final TermHistory termHistory;
     private final int eagerCount;
     private final Follower[] followers;
     private int term;
@@ -66,7 +67,9 @@ final class FetchScheduler {
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
-            MemberLinks links) {
+            MemberLinks links,
+            TermHistory termHistory) {
+        this.termHistory = termHistory;
         this.options = options;
         this.clock = clock;
         this.log = log;
@@ -265,12 +268,16 @@ final class FetchScheduler {
 
     private FetchResponseData submitFetch(Request fetch) {
         FetchResponseData response = (FetchResponseData) engine.handleRequest(fetch.data());
-        if (!response.responses().isEmpty()
-                && FetchMessages.getPartition(response).errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()) {
+        if (response.responses().isEmpty()) {
+            return response;
+        }
+        FetchResponseData.PartitionData partition = FetchMessages.getPartition(response);
+        if (partition.errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()) {
             // The library logs and swallows the failure, and the follower would retry forever.
             throw new IllegalStateException(
                     "the log cannot be read at offset=" + getPartition(fetch).fetchOffset());
         }
+        termHistory.reportDivergence(getPartition(fetch), partition);
         return response;
     }
 

@@ -2,6 +2,7 @@ package io.bwbroker.node.replication;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.node.storage.LogPosition;
+import java.util.BitSet;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The body of a message between members. {@link MessageCodec} encodes it. */
@@ -14,10 +15,17 @@ sealed interface GroupMessage {
 
     record Response(int correlationId, ApiMessage data) implements GroupMessage {}
 
-    /** Asks for the next chunk. A new {@code transferId} starts a copy of a store at {@code minOffset} or later. */
-    record ChunkRequest(long transferId, int chunkIndex, long minOffset) implements GroupMessage {}
+    /** Asks for the next chunk. A new {@code transferId} starts a copy of a store at {@code logStart} or later. */
+    record ChunkRequest(long transferId, int chunkIndex, LogPosition logStart) implements GroupMessage {}
 
     record ChunkResponse(long transferId, LogPosition position, boolean last, ByteString data)
+            implements GroupMessage {}
+
+    /** Asks a follower to probe {@code neighbours}, and to measure its packet loss if {@code measuresLoss}. */
+    record HealthRequest(BitSet neighbours, boolean measuresLoss) implements GroupMessage {}
+
+    /** {@code lossCount} of the latest {@code messageCount} messages to the other followers were retransmitted. */
+    record HealthReport(BitSet reachableNeighbours, int syncMs, int messageCount, int lossCount)
             implements GroupMessage {}
 
     /** The sender cannot start or continue the transfer. */

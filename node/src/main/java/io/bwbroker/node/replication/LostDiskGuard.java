@@ -1,6 +1,7 @@
 package io.bwbroker.node.replication;
 
 import io.bwbroker.node.storage.CorruptDataException;
+import io.bwbroker.node.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,10 +17,16 @@ import org.slf4j.LoggerFactory;
  * <p>Every message carries the sender's record of every member's {@link Progress}. A member that finds a record of
  * itself ahead of its disk has lost data. Because it checks a message's records before the message's content, it
  * compares with a peer before it exchanges votes with that peer.
+ *
+ * <p>No peer need have such a record, so a member also checks its {@link DiskSeal} when it starts. Local evidence cannot
+ * tell an old copy from a moved directory, so it makes the disk only {@link DiskState#UNVERIFIED}.
  */
 final class LostDiskGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostDiskGuard.class);
     private static final String GUARD_NAME = "guard";
+    /** The committed position, followed by the records. */
+    private static final String RECORDS_NAME = "records";
+    /** Only the records, in a directory that has no {@code RECORDS_NAME} yet. */
     private static final String PROGRESS_NAME = "progress";
 
     /** A finished write does not wake the state thread, so a write that is due after it checks at this interval. */
@@ -30,9 +37,12 @@ final class LostDiskGuard {
     private final ReplicaClock clock;
     private final VersionedMetadata metadata;
     private final ElectionStore electionStore;
+    private final DiskSeal seal;
+    private final EntryApplier applier;
     private final Progress[] records;
     private final List<Progress> recordList;
-    private boolean recovering;
+    private DiskState state = DiskState.COMPLETE;
+    private DiskSeal.Content sealed = new DiskSeal.Content(Progress.INITIAL, LogPosition.START);
     /** The offset after a new entry that a majority committed without this member, or 0 if none is known. */
     private long recoveryOffset;
 
@@ -45,7 +55,11 @@ final class LostDiskGuard {
             ReplicaOptions options,
             ReplicaClock clock,
             VersionedMetadata metadata,
-            ElectionStore electionStore) {
+            ElectionStore electionStore,
+            DiskSeal seal,
+            EntryApplier applier) {
+        this.seal = seal;
+        this.applier = applier;
         this.environment = environment;
         this.options = options;
         this.clock = clock;
@@ -59,10 +73,16 @@ final class LostDiskGuard {
         if (guardState == null) {
             beginRecovery("the data directory is empty");
         } else {
-            recovering = guardState.get() != 0;
+            state = DiskState.fromCode(guardState.get());
             records[environment.localIndex()] = Progress.readFrom(guardState);
         }
-        ByteBuffer storedRecords = metadata.readValue(PROGRESS_NAME);
+        checkSeal();
+        ByteBuffer storedRecords = metadata.readValue(RECORDS_NAME);
+        if (storedRecords == null) {
+            storedRecords = metadata.readValue(PROGRESS_NAME);
+        } else {
+            applier.recordCommit(new LogPosition(storedRecords.getLong(), storedRecords.getInt()));
+        }
         if (storedRecords != null) {
             List<Progress> stored = new ArrayList<>();
             while (storedRecords.hasRemaining()) {
@@ -76,19 +96,41 @@ final class LostDiskGuard {
         }
     }
 
+    private void checkSeal() {
+        String evidence = seal.getCopyEvidence();
+        DiskSeal.Content content = seal.readContent();
+        if (content != null) {
+            applier.recordCommit(content.committed());
+            if (updateLocalRecord().isBehind(content.progress())) {
+                evidence = "the disk holds " + updateLocalRecord() + ", but the seal recorded " + content.progress();
+            }
+        }
+        // In a smaller group every election is unanimous anyway.
+        if (evidence != null && state == DiskState.COMPLETE && excludesRecoveringMembers()) {
+            LOGGER.warn("Waiting for a leader or for all members, because the data may be an old copy: {}", evidence);
+            state = DiskState.UNVERIFIED;
+            saveGuardState();
+        }
+        seal.renew();
+    }
+
     /** Marks the disk of a member of a new group as complete. */
     static void initializeMetadata(VersionedMetadata metadata) {
-        writeGuardState(metadata, false, Progress.INITIAL);
+        writeGuardState(metadata, DiskState.COMPLETE, Progress.INITIAL);
     }
 
     /** Returns whether the disk was initialized and is not known to have lost data. */
     static boolean isDiskComplete(VersionedMetadata metadata) {
         ByteBuffer guardState = metadata.readValue(GUARD_NAME);
-        return guardState != null && guardState.get() == 0;
+        return guardState != null && DiskState.fromCode(guardState.get()) != DiskState.LOST;
+    }
+
+    DiskState getState() {
+        return state;
     }
 
     boolean isRecovering() {
-        return recovering;
+        return state != DiskState.COMPLETE;
     }
 
     /**
@@ -100,7 +142,7 @@ final class LostDiskGuard {
     }
 
     boolean isExcluded() {
-        return recovering && excludesRecoveringMembers();
+        return state == DiskState.LOST && excludesRecoveringMembers();
     }
 
     Progress getRecord(int memberIndex) {
@@ -109,7 +151,7 @@ final class LostDiskGuard {
 
     /** Returns a view of the records, with the local one up to date. Encode it at once. */
     List<Progress> getRecords() {
-        updateLocalRecord();
+        updateSeal();
         return recordList;
     }
 
@@ -136,27 +178,28 @@ final class LostDiskGuard {
                     "replicated state is lost, and a single-node domain has no peer to recover it from: " + cause);
         }
         LOGGER.warn("Recovering from a lost disk: {}", cause);
-        recovering = true;
+        state = DiskState.LOST;
         saveGuardState();
     }
 
     /** Makes the local record independent of the log. Call it before the log is truncated. */
     void saveGuardState() {
-        writeGuardState(metadata, recovering, updateLocalRecord());
+        writeGuardState(metadata, state, updateLocalRecord());
     }
 
     /** Accepts a {@link MessageHeader#recoveryOffset}, or the offset at which this member gained leadership. */
     void offerRecoveryOffset(long offset) {
-        if (recovering && recoveryOffset == 0) {
+        if (isRecovering() && recoveryOffset == 0) {
             recoveryOffset = offset;
         }
     }
 
     /** Ends recovery when it is complete, and persists changed records. Returns the delay until more work is due. */
-    long poll(long appliedOffset) {
-        if (recovering && recoveryOffset > 0 && appliedOffset >= recoveryOffset) {
-            LOGGER.info("Recovered from a lost disk at offset={}", appliedOffset);
-            recovering = false;
+    long poll() {
+        long appliedOffset = applier.getPosition().offset();
+        if (isRecovering() && recoveryOffset > 0 && appliedOffset >= recoveryOffset) {
+            LOGGER.info("Recovered from diskState={} at offset={}", state, appliedOffset);
+            state = DiskState.COMPLETE;
             recoveryOffset = 0;
             saveGuardState();
         }
@@ -164,7 +207,7 @@ final class LostDiskGuard {
             pendingWrite.join();
             pendingWrite = null;
         }
-        updateLocalRecord();
+        updateSeal();
         if (!recordsChanged) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
@@ -173,9 +216,10 @@ final class LostDiskGuard {
             return delayMs > 0 ? delayMs : WRITE_CHECK_INTERVAL_MS;
         }
         List<Progress> snapshot = List.of(records);
+        LogPosition committed = sealed.committed();
         recordsChanged = false;
         lastWriteMs = clock.getElapsedMs();
-        pendingWrite = CompletableFuture.runAsync(() -> writeRecords(snapshot), environment.worker());
+        pendingWrite = CompletableFuture.runAsync(() -> writeRecords(committed, snapshot), environment.worker());
         return ReplicaClock.NO_DEADLINE_MS;
     }
 
@@ -186,11 +230,26 @@ final class LostDiskGuard {
 
     /** Persists the records on the calling thread. */
     void flushRecords() {
-        writeRecords(getRecords());
+        writeRecords(applier.getCommittedPosition(), getRecords());
     }
 
-    private void writeRecords(List<Progress> snapshot) {
-        metadata.writeValue(PROGRESS_NAME, output -> snapshot.forEach(progress -> progress.writeTo(output)));
+    private void writeRecords(LogPosition committed, List<Progress> snapshot) {
+        metadata.writeValue(RECORDS_NAME, output -> {
+            output.putLong(committed.offset()).putInt(committed.term());
+            snapshot.forEach(progress -> progress.writeTo(output));
+        });
+    }
+
+    /** Precedes every message, so that the seal holds whatever this member has acknowledged. */
+    private void updateSeal() {
+        Progress progress = updateLocalRecord();
+        LogPosition committed = applier.getCommittedPosition();
+        boolean commitChanged = committed.offset() != sealed.committed().offset();
+        if (commitChanged || sealed.progress().isBehind(progress)) {
+            recordsChanged |= commitChanged;
+            sealed = new DiskSeal.Content(progress, committed);
+            seal.writeContent(sealed);
+        }
     }
 
     private Progress updateLocalRecord() {
@@ -205,7 +264,7 @@ final class LostDiskGuard {
         }
     }
 
-    private static void writeGuardState(VersionedMetadata metadata, boolean recovering, Progress minimumProgress) {
-        metadata.writeValue(GUARD_NAME, output -> minimumProgress.writeTo(output.put((byte) (recovering ? 1 : 0))));
+    private static void writeGuardState(VersionedMetadata metadata, DiskState state, Progress minimumProgress) {
+        metadata.writeValue(GUARD_NAME, output -> minimumProgress.writeTo(output.put(state.getCode())));
     }
 }

@@ -25,6 +25,7 @@ final class MemberLinks implements GroupTransport.Listener {
 
     private static final class Link {
         boolean connected;
+        long sentCount;
         long lastSendMs;
         long silenceDeadlineMs;
         /** The last header received on the current connection. */
@@ -103,6 +104,11 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].connected;
     }
 
+    /** Returns how many messages were sent to the member since start-up. */
+    long getSentCount(int memberIndex) {
+        return links[memberIndex].sentCount;
+    }
+
     @Nullable
     MessageHeader getLastHeader(int memberIndex) {
         return links[memberIndex].lastHeader;
@@ -112,6 +118,7 @@ final class MemberLinks implements GroupTransport.Listener {
     void sendMessage(int memberIndex, GroupMessage message) {
         Link link = links[memberIndex];
         if (link.connected) {
+            link.sentCount++;
             link.lastSendMs = clock.getElapsedMs();
             if (message instanceof GroupMessage.Request) {
                 link.silenceDeadlineMs = Math.min(link.silenceDeadlineMs, clock.milliseconds() + responseTimeoutMs);

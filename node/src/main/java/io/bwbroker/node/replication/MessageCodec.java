@@ -4,11 +4,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.node.replication.GroupMessage.ChunkRefusal;
 import io.bwbroker.node.replication.GroupMessage.ChunkRequest;
 import io.bwbroker.node.replication.GroupMessage.ChunkResponse;
+import io.bwbroker.node.replication.GroupMessage.HealthReport;
+import io.bwbroker.node.replication.GroupMessage.HealthRequest;
 import io.bwbroker.node.replication.GroupMessage.Heartbeat;
 import io.bwbroker.node.replication.GroupMessage.Request;
 import io.bwbroker.node.replication.GroupMessage.Response;
 import io.bwbroker.node.storage.LogPosition;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -18,7 +21,10 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.UnalignedMemoryRecords;
 
-/** The wire format within a group: a {@link MessageHeader}, a type byte and the fields of a {@link GroupMessage}. */
+/**
+ * The wire format within a group: a {@link MessageHeader}, a type byte and the fields of a {@link GroupMessage}. A
+ * receiver ignores bytes after the fields that it knows, and extensions of a heartbeat that it does not know.
+ */
 final class MessageCodec {
     private static final byte HEARTBEAT = 0;
     private static final byte REQUEST = 1;
@@ -28,6 +34,8 @@ final class MessageCodec {
     private static final byte CHUNK_REFUSAL = 5;
     private static final byte FETCH_REQUEST = 6;
     private static final byte RECORDS_RESPONSE = 7;
+    private static final byte HEALTH_REQUEST_EXTENSION = 1;
+    private static final byte HEALTH_REPORT_EXTENSION = 2;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 32;
 
@@ -48,6 +56,14 @@ final class MessageCodec {
         }
         ByteBuffer output = switch (message) {
             case Heartbeat heartbeat -> header.encode(MAX_FIXED_BYTES).put(HEARTBEAT);
+            case HealthRequest request ->
+                encodeExtension(header, HEALTH_REQUEST_EXTENSION, request.neighbours())
+                        .put((byte) (request.measuresLoss() ? 1 : 0));
+            case HealthReport report ->
+                encodeExtension(header, HEALTH_REPORT_EXTENSION, report.reachableNeighbours())
+                        .putInt(report.syncMs())
+                        .putInt(report.messageCount())
+                        .putInt(report.lossCount());
             case Request request -> encodeRaftData(header, REQUEST, request.correlationId(), request.data());
             case Response response -> encodeRaftData(header, RESPONSE, response.correlationId(), response.data());
             case ChunkRequest request ->
@@ -55,7 +71,8 @@ final class MessageCodec {
                         .put(CHUNK_REQUEST)
                         .putLong(request.transferId())
                         .putInt(request.chunkIndex())
-                        .putLong(request.minOffset());
+                        .putLong(request.logStart().offset())
+                        .putInt(request.logStart().term());
             case ChunkResponse response ->
                 header.encode(MAX_FIXED_BYTES + response.data().size())
                         .put(CHUNK_RESPONSE)
@@ -74,10 +91,14 @@ final class MessageCodec {
     static GroupMessage decodeMessage(ByteBuffer input) {
         byte type = input.get();
         return switch (type) {
-            case HEARTBEAT -> new Heartbeat();
+            case HEARTBEAT -> input.hasRemaining() ? decodeExtension(input) : new Heartbeat();
             case REQUEST -> new Request(input.getInt(), decodeRaftData(input, true));
             case RESPONSE -> new Response(input.getInt(), decodeRaftData(input, false));
-            case CHUNK_REQUEST -> new ChunkRequest(input.getLong(), input.getInt(), input.getLong());
+            case CHUNK_REQUEST ->
+                new ChunkRequest(
+                        input.getLong(),
+                        input.getInt(),
+                        new LogPosition(input.getLong(), input.hasRemaining() ? input.getInt() : 0));
             case CHUNK_RESPONSE ->
                 new ChunkResponse(
                         input.getLong(),
@@ -89,6 +110,30 @@ final class MessageCodec {
             case RECORDS_RESPONSE -> new Response(input.getInt(), FetchMessages.readRecordsResponse(input));
             default -> throw new IllegalArgumentException("unknown message type=" + type);
         };
+    }
+
+    private static ByteBuffer encodeExtension(MessageHeader header, byte extension, BitSet neighbours) {
+        byte[] bits = neighbours.toByteArray();
+        return header.encode(MAX_FIXED_BYTES + bits.length)
+                .put(HEARTBEAT)
+                .put(extension)
+                .putChar((char) bits.length)
+                .put(bits);
+    }
+
+    private static GroupMessage decodeExtension(ByteBuffer input) {
+        return switch (input.get()) {
+            case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
+            case HEALTH_REPORT_EXTENSION ->
+                new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
+            default -> new Heartbeat();
+        };
+    }
+
+    private static BitSet decodeBits(ByteBuffer input) {
+        byte[] bits = new byte[input.getChar()];
+        input.get(bits);
+        return BitSet.valueOf(bits);
     }
 
     private static ByteBuffer encodeRaftData(MessageHeader header, byte type, int correlationId, ApiMessage data) {

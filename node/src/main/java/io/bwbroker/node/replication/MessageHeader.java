@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param leaderIndex the leader of {@code term} as the sender knows it, or -1
  * @param leading whether the sender is that leader and has not resigned
- * @param diskLost whether the sender is recovering from a lost disk
+ * @param diskState the state of the sender's disk
  * @param electable whether the sender may become leader
  * @param highWatermark the end of the committed log, or -1 if the sender does not know it
  * @param recoveryOffset the offset at which the receiver has recovered from a lost disk, or 0
@@ -20,7 +20,7 @@ record MessageHeader(
         int term,
         int leaderIndex,
         boolean leading,
-        boolean diskLost,
+        DiskState diskState,
         boolean electable,
         long wallClockMs,
         long highWatermark,
@@ -45,13 +45,18 @@ record MessageHeader(
                 input.getInt(),
                 input.get(),
                 input.get() != 0,
-                input.get() != 0,
+                DiskState.fromCode(input.get()),
                 input.get() != 0,
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
                 input.getInt(),
                 Arrays.asList(records));
+    }
+
+    /** Returns whether the sender can win an election without the votes of all members. */
+    boolean canSucceedLeader() {
+        return electable && diskState == DiskState.COMPLETE;
     }
 
     /** Returns a buffer that holds this header and has room for {@code bodyBytes} more. */
@@ -64,7 +69,7 @@ record MessageHeader(
         return output.putInt(term)
                 .put((byte) leaderIndex)
                 .put((byte) (leading ? 1 : 0))
-                .put((byte) (diskLost ? 1 : 0))
+                .put(diskState.getCode())
                 .put((byte) (electable ? 1 : 0))
                 .putLong(wallClockMs)
                 .putLong(highWatermark)

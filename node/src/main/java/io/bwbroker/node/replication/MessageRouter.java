@@ -3,8 +3,11 @@ package io.bwbroker.node.replication;
 import io.bwbroker.node.replication.GroupMessage.ChunkRefusal;
 import io.bwbroker.node.replication.GroupMessage.ChunkRequest;
 import io.bwbroker.node.replication.GroupMessage.ChunkResponse;
+import io.bwbroker.node.replication.GroupMessage.HealthReport;
+import io.bwbroker.node.replication.GroupMessage.HealthRequest;
 import io.bwbroker.node.replication.GroupMessage.Request;
 import io.bwbroker.node.replication.GroupMessage.Response;
+import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.VoteRequestData;
@@ -22,6 +25,11 @@ record MessageRouter(
         MemberLinks links,
         LostDiskGuard guard,
         ElectionCoordinator elections,
+        UnanimousElection unanimousElection,
+        LeadershipTransfer transfer,
+        DivergenceGuard divergence,
+        HealthMonitor healthMonitor,
+        HealthReporter healthReporter,
         FetchScheduler fetches,
         RecoveryBarriers barriers,
         ApplyScheduler applyScheduler,
@@ -34,7 +42,7 @@ record MessageRouter(
                 quorum.epoch(),
                 quorum.leaderIdOrSentinel(),
                 quorum.isLeader(),
-                guard.isRecovering(),
+                guard.getState(),
                 elections.isElectable(),
                 environment.wallClockMs().getAsLong(),
                 engine.getHighWatermark(),
@@ -45,8 +53,8 @@ record MessageRouter(
 
     @Override
     public void handleMessage(int senderIndex, MessageHeader header, GroupMessage message) {
-        boolean senderDiskLost =
-                header.diskLost() || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
+        boolean senderDiskLost = header.diskState() == DiskState.LOST
+                || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
         guard.mergeRecords(senderIndex, header.records());
         guard.offerRecoveryOffset(header.recoveryOffset());
         majorityClock.recordTime(senderIndex, header.wallClockMs());
@@ -56,7 +64,7 @@ record MessageRouter(
         }
         // A pattern switch is slow without the C2 compiler.
         if (message instanceof Request request) {
-            handleRequest(senderIndex, request, senderDiskLost);
+            handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
         } else if (message instanceof Response response) {
             handleResponse(senderIndex, header, response);
         } else if (message instanceof ChunkRequest request) {
@@ -65,6 +73,10 @@ record MessageRouter(
             importer.handleChunk(senderIndex, chunk);
         } else if (message instanceof ChunkRefusal refusal) {
             importer.handleRefusal(senderIndex, refusal);
+        } else if (message instanceof HealthRequest request) {
+            healthReporter.handleRequest(senderIndex, request);
+        } else if (message instanceof HealthReport report) {
+            healthMonitor.handleReport(senderIndex, header, report);
         }
     }
 
@@ -73,25 +85,36 @@ record MessageRouter(
         engine.getChannel().failRequest(memberIndex);
         fetches.handleDisconnect(memberIndex);
         elections.handleDisconnect(memberIndex);
+        unanimousElection.handleDisconnect(memberIndex);
+        transfer.handleDisconnect(memberIndex);
         barriers.clearBarrier(memberIndex);
         exporter.cancelExports(memberIndex);
         importer.handleSourceFailure(memberIndex);
         guard.expediteWrite();
     }
 
-    private void handleRequest(int senderIndex, Request request, boolean senderDiskLost) {
+    private void handleRequest(int senderIndex, Request request, DiskState senderDiskState) {
         if (request.data() instanceof FetchRequestData) {
-            fetches.addFetch(senderIndex, request, !(senderDiskLost && guard.excludesRecoveringMembers()));
-            if (senderDiskLost) {
+            fetches.addFetch(senderIndex, request, countsTowardMajority(senderIndex, senderDiskState));
+            if (senderDiskState != DiskState.COMPLETE) {
                 barriers.requireBarrier(senderIndex);
             } else {
                 barriers.clearBarrier(senderIndex);
             }
         } else if (request.data() instanceof VoteRequestData) {
-            elections.handleVoteRequest(senderIndex, request, senderDiskLost);
+            elections.handleVoteRequest(senderIndex, request, senderDiskState == DiskState.LOST);
         } else {
+            if (request.data() instanceof EndQuorumEpochRequestData resignation) {
+                transfer.handleResignation(resignation);
+            }
             links.sendMessage(senderIndex, new Response(request.correlationId(), engine.handleRequest(request.data())));
         }
+    }
+
+    private boolean countsTowardMajority(int memberIndex, DiskState diskState) {
+        return diskState == DiskState.COMPLETE
+                || !guard.excludesRecoveringMembers()
+                || (diskState == DiskState.UNVERIFIED && unanimousElection.isUnanimousVoter(memberIndex));
     }
 
     private void handleResponse(int senderIndex, MessageHeader header, Response response) {
@@ -106,11 +129,23 @@ record MessageRouter(
         } else if (namesForgottenLeadership(header)) {
             data = RequestChannel.createUnavailableResponse(data);
         } else if (data instanceof FetchResponseData fetchResponse && FetchMessages.causesTruncation(fetchResponse)) {
-            guard.saveGuardState();
+            if (header.term() >= quorum.epoch() && divergence.permitsTruncation(header, fetchResponse)) {
+                guard.saveGuardState();
+            } else {
+                data = RequestChannel.createUnavailableResponse(data);
+            }
         } else if (FetchMessages.isRecordsResponse(data)) {
+            if (header.term() == quorum.epoch()) {
+                divergence.recordAgreement();
+            }
             applyScheduler.addReceivedBytes(FetchMessages.getRecords(data).sizeInBytes());
         }
-        engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
+        if (data instanceof VoteResponseData) {
+            unanimousElection.handleVoteResponse(
+                    senderIndex, header.diskState(), new Response(response.correlationId(), data));
+        } else {
+            engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
+        }
         engine.runDueWork();
     }
 

@@ -40,7 +40,9 @@ public final class OfflineReplica implements AutoCloseable {
      */
     public void replayLog(ReplicaStore storeCopy, Consumer<byte[]> entryConsumer) {
         EntryApplier applier = new EntryApplier(
-                new ReplicaStorage(storage.log(), storeCopy, storage.metadata()), () -> {}, entryConsumer);
+                new ReplicaStorage(storage.log(), storeCopy, storage.metadata(), storage.seal()),
+                () -> {},
+                entryConsumer);
         applier.restoreState();
         boolean hasMoreEntries = true;
         while (hasMoreEntries) {
@@ -61,6 +63,7 @@ public final class OfflineReplica implements AutoCloseable {
                 Time.SYSTEM);
         log.truncateToLatestSnapshot();
         ElectionStore.initializeTerm(metadata, position.term());
+        storage.seal().renew();
         LostDiskGuard.initializeMetadata(metadata);
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
@@ -33,6 +34,10 @@ public final class RaftReplica implements Replica {
     private final EntryProposer proposer;
     private final FetchScheduler fetches;
     private final ElectionCoordinator elections;
+    private final LeadershipTransfer transfer;
+    private final DivergenceGuard divergence;
+    private final HealthMonitor healthMonitor;
+    private final HealthReporter healthReporter;
     private final LogCompactor compactor;
     private final StoreExporter exporter;
     private final StoreImporter importer;
@@ -61,20 +66,25 @@ public final class RaftReplica implements Replica {
         majorityClock = new MajorityClock(environment, clock);
         VersionedMetadata metadata = new VersionedMetadata(storage.metadata());
         ElectionStore electionStore = new ElectionStore(environment, metadata, log);
-        guard = new LostDiskGuard(environment, options, clock, metadata, electionStore);
+        applier = new EntryApplier(storage, stateMachine);
+        guard = new LostDiskGuard(environment, options, clock, metadata, electionStore, storage.seal(), applier);
         checkStoreAgainstLog(storage.store().getAppliedPosition().offset());
 
         engine = new RaftEngine(environment, options, clock, log, electionStore);
         quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
-        applier = new EntryApplier(storage, stateMachine);
         applyScheduler = new ApplyScheduler(options, clock, applier);
         proposer = new EntryProposer(options, clock, log, engine, applier, stateMachine);
-        fetches = new FetchScheduler(environment, options, clock, log, engine, links);
+        TermHistory termHistory = new TermHistory(metadata, log);
+        fetches = new FetchScheduler(environment, options, clock, log, engine, links, termHistory);
+        transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
+        divergence = new DivergenceGuard(metadata, log, applier);
+        healthMonitor = new HealthMonitor(environment, clock, log, quorum, links, transfer);
+        healthReporter = new HealthReporter(environment, clock, log, quorum, links);
         elections = new ElectionCoordinator(
-                environment, options, clock, log, engine, links, guard, applier::isStoreComplete);
+                environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
         RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
-        compactor = new LogCompactor(options, clock, storage, applier);
+        compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
         importer = new StoreImporter(environment, clock, storage, applier, engine, links);
 
@@ -87,6 +97,11 @@ public final class RaftReplica implements Replica {
                 links,
                 guard,
                 elections,
+                new UnanimousElection(environment, engine, links, guard),
+                transfer,
+                divergence,
+                healthMonitor,
+                healthReporter,
                 fetches,
                 barriers,
                 applyScheduler,
@@ -132,21 +147,27 @@ public final class RaftReplica implements Replica {
 
         proposer.updateLeadership();
         boolean readyFollower = quorum.isFollower() && status.ready() && status.term() == quorum.epoch();
-        if (applyScheduler.applyDueEntries(engine.getHighWatermark(), readyFollower)) {
+        long committedOffset = Math.max(
+                engine.getHighWatermark(), applier.getCommittedPosition().offset());
+        if (applyScheduler.applyDueEntries(committedOffset, readyFollower)) {
             delayMs = 0;
         }
         proposer.updateLeadership();
         publishStatus();
-        delayMs = Math.min(delayMs, proposer.poll());
-        delayMs = Math.min(delayMs, fetches.sendResponses(proposer.isTransferring()));
+        delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, transfer.poll());
+        delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, healthMonitor.poll());
+        delayMs = Math.min(delayMs, healthReporter.poll());
 
         compactor.poll();
         delayMs = Math.min(delayMs, exporter.poll());
         delayMs = Math.min(delayMs, importer.poll());
-        if (proposer.isLeading() && !guard.excludesRecoveringMembers()) {
+        // A recovering member that is not excluded leads only with the votes of all others.
+        if (proposer.isLeading() && !guard.isExcluded()) {
             guard.offerRecoveryOffset(applier.getPosition().offset());
         }
-        delayMs = Math.min(delayMs, guard.poll(applier.getPosition().offset()));
+        delayMs = Math.min(delayMs, guard.poll());
         delayMs = Math.min(delayMs, links.poll());
         proposer.updateLeadership();
         publishStatus();
@@ -169,6 +190,9 @@ public final class RaftReplica implements Replica {
         RequestChannel channel = engine.getChannel();
         for (var request = channel.pollUnsentRequest(); request != null; request = channel.pollUnsentRequest()) {
             int memberIndex = request.destination().id();
+            if (request.data() instanceof EndQuorumEpochRequestData resignation) {
+                transfer.nameSuccessor(resignation);
+            }
             if (request.data() instanceof VoteRequestData) {
                 elections.routeVoteRequest(request);
             } else if (links.isConnected(memberIndex)) {
@@ -209,7 +233,11 @@ public final class RaftReplica implements Replica {
     }
 
     private boolean isRecovering() {
-        return guard.isRecovering() || !applier.isStoreComplete();
+        return guard.isRecovering() || !isStateUsable();
+    }
+
+    private boolean isStateUsable() {
+        return applier.isStoreComplete() && !divergence.isDiverged();
     }
 
     private boolean hasCaughtUpWith(int leaderIndex) {
@@ -253,7 +281,26 @@ public final class RaftReplica implements Replica {
     @Override
     public void transferLeadership() {
         if (environment.memberCount() > 1) {
-            proposer.beginTransfer();
+            beginTransfer(LeadershipTransfer.ANY_MEMBER);
+        }
+    }
+
+    @Override
+    public void transferLeadership(int targetIndex) {
+        if (targetIndex != environment.localIndex() && canLead(targetIndex)) {
+            beginTransfer(targetIndex);
+        }
+    }
+
+    @Override
+    public boolean canLead(int memberIndex) {
+        MessageHeader header = links.getLastHeader(memberIndex);
+        return memberIndex == environment.localIndex() || (header != null && header.canSucceedLeader());
+    }
+
+    private void beginTransfer(int targetIndex) {
+        if (proposer.isLeading()) {
+            transfer.begin(targetIndex);
             awaitingCompletion = true;
         }
     }

@@ -41,14 +41,10 @@ public interface Replica extends AutoCloseable {
     void transferLeadership();
 
     /** Hands leadership to {@code targetIndex}, if this node leads and {@link #canLead} holds for that other member. */
-    default void transferLeadership(int targetIndex) {
-        transferLeadership();
-    }
+    void transferLeadership(int targetIndex);
 
     /** Returns whether the member is this node, or a connected follower of this node that is not recovering. */
-    default boolean canLead(int memberIndex) {
-        return true;
-    }
+    boolean canLead(int memberIndex);
 
     @Override
     void close();

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +53,11 @@ public final class ReplicaDirectory implements AutoCloseable {
             throw new IllegalStateException("data directory " + dataDirectory + " is already initialized");
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(metadataDirectory)) {
+            new FileSeal(metadata, null).renew();
             RaftReplica.initializeMetadata(metadata);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(
+                    "cannot initialize data directory " + dataDirectory + ": " + exception, exception);
         }
     }
 
@@ -60,13 +65,15 @@ public final class ReplicaDirectory implements AutoCloseable {
      * Locks and opens {@code dataDirectory}. Damaged data is moved to the subdirectory {@code damaged}, and the replica
      * then recovers from its peers.
      *
+     * @param sealFile a file outside {@code dataDirectory} that records the replica's progress
      * @throws IllegalStateException if another process uses the directory
      * @throws CorruptDataException if the data is damaged and {@code memberCount} is 1
      */
-    public static ReplicaDirectory open(Path dataDirectory, int memberCount, Executor stateThread) {
+    public static ReplicaDirectory open(
+            Path dataDirectory, @Nullable Path sealFile, int memberCount, Executor stateThread) {
         try {
             try {
-                return openParts(dataDirectory, stateThread, false);
+                return openParts(dataDirectory, sealFile, stateThread, false);
             } catch (CorruptDataException exception) {
                 if (memberCount == 1) {
                     throw new CorruptDataException(
@@ -78,16 +85,21 @@ public final class ReplicaDirectory implements AutoCloseable {
                         "Moving damaged data to {}: {}",
                         dataDirectory.resolve(DAMAGED_DIRECTORY),
                         exception.getMessage());
-                return openParts(dataDirectory, stateThread, true);
+                return openParts(dataDirectory, sealFile, stateThread, true);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open data directory " + dataDirectory + ": " + exception, exception);
         }
     }
 
+    /** As {@link #open(Path, Path, int, Executor)}, without a seal file. */
+    public static ReplicaDirectory open(Path dataDirectory, int memberCount, Executor stateThread) {
+        return open(dataDirectory, null, memberCount, stateThread);
+    }
+
     /** As {@link #open}, for a tool without a state thread. Damaged data is an error and is not moved. */
     static ReplicaDirectory openOffline(Path dataDirectory) throws IOException {
-        return openParts(dataDirectory, Runnable::run, false);
+        return openParts(dataDirectory, null, Runnable::run, false);
     }
 
     public static boolean hasState(Path dataDirectory) {
@@ -121,8 +133,8 @@ public final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
-    private static ReplicaDirectory openParts(Path dataDirectory, Executor stateThread, boolean damaged)
-            throws IOException {
+    private static ReplicaDirectory openParts(
+            Path dataDirectory, @Nullable Path sealFile, Executor stateThread, boolean damaged) throws IOException {
         Closer resources = Closer.create();
         try {
             acquireLock(dataDirectory, resources);
@@ -135,7 +147,8 @@ public final class ReplicaDirectory implements AutoCloseable {
             resources.register(log::close);
             ReplicaStore store = RocksStore.open(dataDirectory.resolve(STORE_DIRECTORY), stateThread);
             resources.register(store::close);
-            return new ReplicaDirectory(new ReplicaStorage(log, store, metadata), resources);
+            return new ReplicaDirectory(
+                    new ReplicaStorage(log, store, metadata, new FileSeal(metadata, sealFile)), resources);
         } catch (IOException | RuntimeException exception) {
             resources.close();
             throw exception;

@@ -114,7 +114,11 @@ final class StoreExporter {
 
     private @Nullable Export beginExport(int memberIndex, ChunkRequest request) {
         cancelExports(memberIndex);
-        if (!applier.isStoreComplete() || applier.getPosition().offset() < request.minOffset()) {
+        // Without a leader, nothing else tells this member to apply that far, and the importer may be the only
+        // electable one.
+        applier.recordCommit(request.logStart());
+        if (!applier.isStoreComplete()
+                || applier.getPosition().offset() < request.logStart().offset()) {
             return null;
         }
         Export export = new Export(memberIndex, request.transferId(), store.openSnapshot());

@@ -6,6 +6,7 @@ import io.bwbroker.node.replication.GroupMessage.ChunkResponse;
 import io.bwbroker.node.storage.LogPosition;
 import io.bwbroker.node.storage.ReplicaStore;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,7 +185,10 @@ final class StoreImporter {
 
     private void requestChunk(Transfer current) {
         current.chunkDeadlineMs = clock.milliseconds() + CHUNK_TIMEOUT_MS;
+        OffsetAndEpoch start = log.earliestSnapshotId().orElseThrow();
         links.sendMessage(
-                current.sourceIndex, new ChunkRequest(current.id, current.requestedChunkCount++, log.startOffset()));
+                current.sourceIndex,
+                new ChunkRequest(
+                        current.id, current.requestedChunkCount++, new LogPosition(start.offset(), start.epoch())));
     }
 }

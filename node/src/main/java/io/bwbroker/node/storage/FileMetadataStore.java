@@ -74,6 +74,10 @@ public final class FileMetadataStore implements MetadataStore, AutoCloseable {
         channel = DurableFiles.openDirect(file, WRITE, DSYNC);
     }
 
+    public Path getFile() {
+        return file;
+    }
+
     private record Frame(long id, byte[] payload) {}
 
     private void loadNewestSlot(ByteBuffer content) throws IOException {

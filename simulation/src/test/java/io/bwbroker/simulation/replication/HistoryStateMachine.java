@@ -24,6 +24,12 @@ final class HistoryStateMachine implements StateMachine {
         final List<Long> appliedValues = new ArrayList<>();
         final Set<Integer> termsWithLeader = new HashSet<>();
         long nextValue = 1;
+        private boolean forkAllowed;
+
+        /** Ends the comparison of the members' entries, for a fault that makes the group lose some. */
+        void allowFork() {
+            forkAllowed = true;
+        }
     }
 
     private final History history;
@@ -61,7 +67,9 @@ final class HistoryStateMachine implements StateMachine {
         assertThat(leading).as("leading during restore").isFalse();
         List<Long> values = new ArrayList<>();
         store.scan(createKey(0), createKey(Integer.MAX_VALUE), Int64Value.parser(), row -> values.add(row.getValue()));
-        assertThat(values).isEqualTo(history.appliedValues.subList(0, values.size()));
+        if (!history.forkAllowed) {
+            assertThat(values).isEqualTo(history.appliedValues.subList(0, values.size()));
+        }
         appliedCount = values.size();
         restoreCount++;
     }
@@ -74,7 +82,7 @@ final class HistoryStateMachine implements StateMachine {
         }
         if (appliedCount == history.appliedValues.size()) {
             history.appliedValues.add(value);
-        } else if (history.appliedValues.get(appliedCount) != value) {
+        } else if (!history.forkAllowed && history.appliedValues.get(appliedCount) != value) {
             throw new AssertionError("entry at index=" + appliedCount + " has value=" + value + ", expected "
                     + history.appliedValues.get(appliedCount));
         }

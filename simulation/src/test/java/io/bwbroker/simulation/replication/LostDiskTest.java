@@ -64,7 +64,7 @@ class LostDiskTest {
     @MethodSource("getSeeds")
     void restartedFollowerWitnessesARollback(long seed) {
         Scenario scenario = Scenario.create(seed, true);
-        scenario.fixture.group.restoreDisk(scenario.holder, scenario.backup);
+        scenario.fixture.group.restoreVolume(scenario.holder, scenario.backup);
         scenario.fixture.group.crashMember(scenario.leader);
         scenario.assertNoElectionUntilLeaderReturns();
     }
@@ -74,7 +74,7 @@ class LostDiskTest {
     void recoveryPersistsAcrossRestartsAfterTheOnlyWitnessIsKilled(long seed) {
         Scenario scenario = Scenario.create(seed, false);
         SimulatedGroup<HistoryStateMachine> group = scenario.fixture.group;
-        group.restoreDisk(scenario.holder, scenario.backup);
+        group.restoreVolume(scenario.holder, scenario.backup);
         group.startMember(scenario.holder);
         scenario.fixture.awaitRole(scenario.holder, Role.RECOVERING);
         group.crashMember(scenario.leader);
@@ -105,7 +105,7 @@ class LostDiskTest {
         SimulatedDisk backup = fixture.group.copyDisk(holder);
         fixture.commitEntries(5);
         IntStream.range(0, 3).forEach(fixture.group::cutPower);
-        fixture.group.restoreDisk(holder, backup);
+        fixture.group.restoreVolume(holder, backup);
         fixture.group.startAll();
         fixture.commitEntries(5);
         fixture.awaitConvergence();

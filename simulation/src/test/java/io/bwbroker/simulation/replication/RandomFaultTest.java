@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.simulation.Seeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,13 +19,20 @@ class RandomFaultTest {
     private static final int FAULT_COUNT = 40;
 
     static LongStream getSeeds() {
-        return LongStream.range(0, Long.getLong("bwbroker.replicationSeeds", 140));
+        return Seeds.streamSeeds(0, Long.getLong("bwbroker.replicationSeeds", 140));
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("getSeeds")
     void membersAgreeAndRecover(long seed) {
         new Run(seed).execute();
+    }
+
+    /** Adds faults to the same seeds: copied and moved disks, impaired leaders, and a checkpoint after every entry. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("getSeeds")
+    void membersAgreeAndRecoverWithCopiedDisksAndHandovers(long seed) {
+        new Run(seed, true).execute();
     }
 
     @Test
@@ -34,6 +42,7 @@ class RandomFaultTest {
 
     private static final class Run {
         private final long seed;
+        private final boolean extended;
         private final Random random;
         private final int memberCount;
         private final GroupFixture fixture;
@@ -44,12 +53,17 @@ class RandomFaultTest {
         private int lostDiskIndex = -1;
 
         Run(long seed) {
+            this(seed, false);
+        }
+
+        Run(long seed, boolean extended) {
+            this.extended = extended;
             this.seed = seed;
             random = new Random(Long.hashCode(seed * 0x9E3779B97F4A7C15L));
             memberCount = 1 + (int) (seed % 7);
             ReplicaOptions options = GroupFixture.createOptions(
                     "checkpointIntervalEntries",
-                    20 + random.nextInt(300),
+                    extended && random.nextInt(3) == 0 ? 1 : 20 + random.nextInt(300),
                     "transferChunkBytes",
                     1024,
                     "maxInFlightEntries",
@@ -87,7 +101,7 @@ class RandomFaultTest {
             int index =
                     group.findLeader() >= 0 && random.nextBoolean() ? group.findLeader() : random.nextInt(memberCount);
             int peerIndex = random.nextInt(memberCount);
-            switch (random.nextInt(18)) {
+            switch (random.nextInt(extended ? 24 : 18)) {
                 case 0 -> group.crashMember(index);
                 case 1 -> group.cutPower(index);
                 case 2 -> group.pauseMember(index);
@@ -102,25 +116,49 @@ class RandomFaultTest {
                 case 10 -> backups[peerIndex] = group.copyDisk(peerIndex);
                 case 11, 12 -> loseDisk(index);
                 case 13, 14 -> group.startAll();
+                case 18 -> restoreWithoutWitness(index);
+                case 19 -> group.restoreDisk(index, group.copyDisk(index));
+                case 20 ->
+                    IntStream.range(0, memberCount).forEach(moved -> group.restoreDisk(moved, group.copyDisk(moved)));
+                case 21 -> group.cutFromNeighbour(index, 0);
+                case 22 -> group.setPacketLoss(index, 0.05);
+                case 23 ->
+                    group.getProcess(index)
+                            .execute(() -> group.getProcess(index).getReplica().transferLeadership(peerIndex));
                 default -> removeFaults();
             }
         }
 
-        /** Stays within the documented limits: one lost disk at a time, and a rollback only with a witness. */
-        private void loseDisk(int index) {
+        /** Returns whether the member may lose its disk within the documented limit of one at a time. */
+        private boolean reserveDiskLoss(int index) {
             if (lostDiskIndex >= 0 && hasRecovered(lostDiskIndex)) {
                 lostDiskIndex = -1;
             }
             if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
-                return;
+                return false;
             }
             lostDiskIndex = index;
+            return true;
+        }
+
+        private void restoreWithoutWitness(int index) {
+            if (reserveDiskLoss(index)) {
+                group.restoreDisk(index, backups[index]);
+                group.startMember(index);
+            }
+        }
+
+        /** Empties the disk, or reverts its volume while witnesses are reachable. */
+        private void loseDisk(int index) {
+            if (!reserveDiskLoss(index)) {
+                return;
+            }
             if (random.nextBoolean()) {
                 group.wipeDisk(index);
                 group.startMember(index);
             } else {
                 removeFaults();
-                group.restoreDisk(index, backups[index]);
+                group.restoreVolume(index, backups[index]);
                 group.startMember(index);
                 fixture.scheduler.runFor(250);
             }
@@ -138,6 +176,7 @@ class RandomFaultTest {
             for (int index = 0; index < memberCount; index++) {
                 group.resumeMember(index);
                 group.setDiskLatency(index, 1);
+                group.setPacketLoss(index, 0);
             }
         }
     }

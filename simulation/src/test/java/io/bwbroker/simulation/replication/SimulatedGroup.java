@@ -6,6 +6,7 @@ import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.replication.ReplicaEnvironment;
 import io.bwbroker.node.replication.ReplicaOptions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ public final class SimulatedGroup<M extends StateMachine> {
 
     private final class Member {
         SimulatedDisk disk = new SimulatedDisk();
+        final SimulatedSeal seal = new SimulatedSeal();
+        final BitSet cutNeighbours = new BitSet();
+        SimulatedProbe probe;
         SimulatedProcess process;
         M stateMachine;
         long clockOffsetMs;
@@ -116,14 +120,21 @@ public final class SimulatedGroup<M extends StateMachine> {
                 index,
                 scheduler,
                 member.disk,
+                member.seal,
                 () -> START_TIME_MS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()) + member.clockOffsetMs,
+                () -> member.diskLatencyNanos,
                 () -> random.nextLong(member.diskLatencyNanos / 2, member.diskLatencyNanos * 3 / 2));
         member.process = process;
+        member.probe = new SimulatedProbe(
+                member.cutNeighbours,
+                () -> getStatus(index).role() == Replica.Role.LEADER,
+                peerIndex -> network.getRetransmitCount(index, peerIndex));
         member.stateMachine = stateMachineFactory.apply(process);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 members.size(),
                 index,
                 network.attachProcess(process),
+                member.probe,
                 scheduler::getNowNanos,
                 process::getWallClockMs,
                 new Random(random.nextLong()),
@@ -146,6 +157,7 @@ public final class SimulatedGroup<M extends StateMachine> {
             getProcess(index).kill();
         }
         getDisk(index).truncateLog(getDisk(index).durableEndOffset);
+        members.get(index).seal.dropContent();
     }
 
     public void pauseMember(int index) {
@@ -166,8 +178,20 @@ public final class SimulatedGroup<M extends StateMachine> {
         return getDisk(index).copy();
     }
 
-    /** Crashes the member and replaces its disk with {@code backup}. */
+    /** Crashes the member and copies the files of {@code backup} to its disk. */
     public void restoreDisk(int index, SimulatedDisk backup) {
+        replaceContent(index, backup);
+        members.get(index).seal.markCopied();
+    }
+
+    /** Crashes the member and reverts its whole machine to {@code backup}, which leaves no local evidence. */
+    public void restoreVolume(int index, SimulatedDisk backup) {
+        replaceContent(index, backup);
+        members.get(index).seal.dropContent();
+    }
+
+    /** Crashes the member and reverts only the volume of its data directory, file attributes included. */
+    public void replaceContent(int index, SimulatedDisk backup) {
         crashMember(index);
         members.get(index).disk = backup.copy();
     }
@@ -175,6 +199,20 @@ public final class SimulatedGroup<M extends StateMachine> {
     /** Sets the mean duration of the member's background syncs and reads. */
     public void setDiskLatency(int index, long latencyMs) {
         members.get(index).diskLatencyNanos = TimeUnit.MILLISECONDS.toNanos(latencyMs);
+    }
+
+    /** Sets the share of the member's outgoing messages that must be retransmitted. */
+    public void setPacketLoss(int index, double lossRate) {
+        network.setLossRate(index, lossRate);
+    }
+
+    /** Makes one of {@link SimulatedProbe#NEIGHBOUR_COUNT} neighbours look unreachable until {@link #healPartitions}. */
+    public void cutFromNeighbour(int index, int neighbourIndex) {
+        members.get(index).cutNeighbours.set(neighbourIndex);
+    }
+
+    public SimulatedProbe getProbe(int index) {
+        return members.get(index).probe;
     }
 
     /** Sets how far the member's wall clock is ahead of the true time. */
@@ -197,6 +235,7 @@ public final class SimulatedGroup<M extends StateMachine> {
 
     public void healPartitions() {
         for (int fromIndex = 0; fromIndex < members.size(); fromIndex++) {
+            members.get(fromIndex).cutNeighbours.clear();
             for (int toIndex = 0; toIndex < members.size(); toIndex++) {
                 network.setBlocked(fromIndex, toIndex, false);
             }

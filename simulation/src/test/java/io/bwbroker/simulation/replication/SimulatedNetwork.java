@@ -12,6 +12,7 @@ import java.util.Random;
  */
 final class SimulatedNetwork {
     private static final long RETRY_NANOS = 100_000_000;
+    private static final long RETRANSMIT_NANOS = 200_000_000;
     private static final long MIN_LATENCY_NANOS = 50_000;
     private static final long MAX_LATENCY_NANOS = 400_000;
 
@@ -19,6 +20,8 @@ final class SimulatedNetwork {
     private final Random random;
     private final Endpoint[] endpoints;
     private final boolean[][] blocked;
+    private final double[] lossRates;
+    private final long[][] retransmitCounts;
     private long messageCount;
 
     SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
@@ -26,6 +29,8 @@ final class SimulatedNetwork {
         this.random = random;
         endpoints = new Endpoint[memberCount];
         blocked = new boolean[memberCount][memberCount];
+        lossRates = new double[memberCount];
+        retransmitCounts = new long[memberCount][memberCount];
     }
 
     long getMessageCount() {
@@ -34,6 +39,14 @@ final class SimulatedNetwork {
 
     void setBlocked(int fromIndex, int toIndex, boolean value) {
         blocked[fromIndex][toIndex] = value;
+    }
+
+    void setLossRate(int fromIndex, double lossRate) {
+        lossRates[fromIndex] = lossRate;
+    }
+
+    long getRetransmitCount(int fromIndex, int toIndex) {
+        return retransmitCounts[fromIndex][toIndex];
     }
 
     GroupTransport attachProcess(SimulatedProcess process) {
@@ -126,6 +139,8 @@ final class SimulatedNetwork {
         final int peerIndex;
         final Queue<Runnable> inTransit = new ArrayDeque<>();
         Socket peer;
+        /** A lost message delays the later ones too. */
+        long retransmitTimeNanos;
 
         Socket(Endpoint owner, int peerIndex) {
             this.owner = owner;
@@ -163,7 +178,17 @@ final class SimulatedNetwork {
 
         void transmit(Runnable delivery) {
             inTransit.add(delivery);
-            scheduler.scheduleTask(random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS), this::deliverNext);
+            int ownerIndex = owner.process.getIndex();
+            if (lossRates[ownerIndex] > 0 && random.nextDouble() < lossRates[ownerIndex]) {
+                retransmitCounts[ownerIndex][peerIndex]++;
+                // Later segments reveal a loss at once, and only a loss without them waits for the timer.
+                if (inTransit.size() == 1) {
+                    retransmitTimeNanos = scheduler.getNowNanos() + RETRANSMIT_NANOS;
+                }
+            }
+            long stallNanos = Math.max(0, retransmitTimeNanos - scheduler.getNowNanos());
+            scheduler.scheduleTask(
+                    stallNanos + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS), this::deliverNext);
         }
 
         private void deliverNext() {

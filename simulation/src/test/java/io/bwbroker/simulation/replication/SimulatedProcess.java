@@ -30,16 +30,20 @@ public final class SimulatedProcess {
             int index,
             Scheduler scheduler,
             SimulatedDisk disk,
+            SimulatedSeal seal,
             LongSupplier wallClockMs,
+            LongSupplier meanDiskLatencyNanos,
             LongSupplier diskLatencyNanos) {
         this.index = index;
         this.scheduler = scheduler;
         this.wallClockMs = wallClockMs;
         this.diskLatencyNanos = diskLatencyNanos;
         storage = new ReplicaStorage(
-                new SimulatedRaftLog(disk, this::executeInBackground, this::execute),
+                new SimulatedRaftLog(
+                        disk, this::executeInBackground, this::execute, scheduler::getNowNanos, meanDiskLatencyNanos),
                 new SimulatedStore(disk, this::executeAfterDiskAccess),
-                disk);
+                disk,
+                seal);
     }
 
     public int getIndex() {

@@ -2,11 +2,14 @@ package io.bwbroker.simulation.replication;
 
 import com.google.common.primitives.Bytes;
 import io.bwbroker.node.replication.DurableRaftLog;
+import io.bwbroker.node.replication.SyncTimer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,12 +26,14 @@ import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.snapshot.RawSnapshotReader;
 import org.apache.kafka.snapshot.RawSnapshotWriter;
 
-/** A log on a {@link SimulatedDisk}. A background sync takes virtual time; an inline sync takes none. */
+/** A log on a {@link SimulatedDisk}. A background sync takes virtual time; an inline sync is only timed as if it did. */
 final class SimulatedRaftLog implements DurableRaftLog {
     private static final TopicPartition PARTITION = new TopicPartition("raft", 0);
 
     private final SimulatedDisk disk;
     private final Executor diskThread;
+    private final SyncTimer syncTimer;
+    private final LongSupplier meanLatencyNanos;
     private long highWatermark;
     private boolean backgroundFlush;
     private Runnable syncListener;
@@ -36,7 +41,14 @@ final class SimulatedRaftLog implements DurableRaftLog {
     private int truncationCount;
 
     /** {@code diskThread} runs a task after the duration of a sync, without waking {@code stateThread}. */
-    SimulatedRaftLog(SimulatedDisk disk, Executor diskThread, Executor stateThread) {
+    SimulatedRaftLog(
+            SimulatedDisk disk,
+            Executor diskThread,
+            Executor stateThread,
+            LongSupplier monotonicNanos,
+            LongSupplier meanLatencyNanos) {
+        syncTimer = new SyncTimer(monotonicNanos);
+        this.meanLatencyNanos = meanLatencyNanos;
         this.stateThread = stateThread;
         this.disk = disk;
         this.diskThread = diskThread;
@@ -163,10 +175,13 @@ final class SimulatedRaftLog implements DurableRaftLog {
         long endOffset = disk.getLogEndOffset();
         if (waitForSync || !backgroundFlush) {
             disk.durableEndOffset = endOffset;
+            syncTimer.recordSync(TimeUnit.NANOSECONDS.toMillis(meanLatencyNanos.getAsLong()));
             return;
         }
         int expectedTruncationCount = truncationCount;
+        syncTimer.beginSync();
         diskThread.execute(() -> {
+            syncTimer.endSync();
             if (truncationCount == expectedTruncationCount && endOffset > disk.durableEndOffset) {
                 disk.durableEndOffset = endOffset;
                 if (syncListener != null) {
@@ -180,6 +195,11 @@ final class SimulatedRaftLog implements DurableRaftLog {
     @Override
     public long getDurableEndOffset() {
         return disk.durableEndOffset;
+    }
+
+    @Override
+    public SyncTimer getSyncTimer() {
+        return syncTimer;
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.node.replication.Replica.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTransferTest {
     private final GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.SMALL_CHECKPOINTS);
@@ -76,6 +78,28 @@ class StoreTransferTest {
         group.startMember(importer);
         assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
         assertImportCompletes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dataSurvivesTheLeadersDiskWhileOneFollowerImportsAndTheOtherWasDown(boolean restartSource) {
+        beginImportUnderLoad();
+        group.setDiskLatency(importer, 100);
+        group.crashMember(source);
+        fixture.commitEntries(500);
+        group.setDiskLatency(source, 100);
+        if (restartSource) {
+            group.startMember(source);
+            fixture.scheduler.runFor(300);
+        }
+        assertThat(group.getStatus(importer).role()).isEqualTo(Role.RECOVERING);
+        group.wipeDisk(leader);
+        group.cutPower(source);
+        group.setDiskLatency(importer, 1);
+        group.setDiskLatency(source, 1);
+        group.startAll();
+        fixture.commitEntries(10);
+        fixture.awaitConvergence();
     }
 
     @Test

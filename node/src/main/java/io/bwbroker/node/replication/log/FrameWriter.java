@@ -3,6 +3,7 @@ package io.bwbroker.node.replication.log;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
 import com.google.common.primitives.Bytes;
+import io.bwbroker.node.replication.SyncTimer;
 import io.bwbroker.node.storage.BackgroundThreads;
 import io.bwbroker.node.storage.DurableFiles;
 import io.bwbroker.node.storage.FailureLatch;
@@ -34,6 +35,7 @@ final class FrameWriter implements AutoCloseable {
     private final AtomicReference<@Nullable Runnable> syncListener = new AtomicReference<>();
     private final ExecutorService executor = BackgroundThreads.createSerialExecutor("log-writer");
     private final Runnable backgroundTask = this::writeInBackground;
+    private final SyncTimer syncTimer = new SyncTimer(System::nanoTime);
     private volatile long durableEndOffset;
 
     // The open frame, guarded by this object's monitor, which is never held during I/O.
@@ -66,6 +68,10 @@ final class FrameWriter implements AutoCloseable {
 
     long getDurableEndOffset() {
         return durableEndOffset;
+    }
+
+    SyncTimer getSyncTimer() {
+        return syncTimer;
     }
 
     /** Runs {@code listener} on the state thread once the background thread has made another frame durable. */
@@ -137,7 +143,9 @@ final class FrameWriter implements AutoCloseable {
             if (frame == null) {
                 return false;
             }
+            syncTimer.beginSync();
             writePayload(frame.position(), Bytes.concat(frame.parts()));
+            syncTimer.endSync();
             durableEndOffset = frame.endOffset();
             if (frame.releasePosition() > directory.getStartPosition()) {
                 allocator.releaseBefore(frame.releasePosition());

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
 import io.bwbroker.node.replication.DurableRaftLog;
+import io.bwbroker.node.replication.SyncTimer;
 import io.bwbroker.node.storage.CorruptDataException;
 import io.bwbroker.node.storage.FailureLatch;
 import java.io.IOException;
@@ -301,6 +302,11 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     public long getDurableEndOffset() {
         failureLatch.throwIfFailed();
         return writer.getDurableEndOffset();
+    }
+
+    @Override
+    public SyncTimer getSyncTimer() {
+        return writer.getSyncTimer();
     }
 
     @Override

@@ -1,0 +1,151 @@
+package io.bwbroker.simulation.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.node.replication.Replica.Role;
+import io.bwbroker.node.replication.ReplicaOptions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rollbacks that no reachable member has witnessed. */
+class OldDiskTest {
+    private GroupFixture fixture;
+    private SimulatedGroup<HistoryStateMachine> group;
+    private int leader;
+    private int holder;
+    private int stale;
+
+    /** Returns a copy of the disk of {@code holder} that lacks entries which only it and the leader hold. */
+    private SimulatedDisk commitAfterCopy(long seed, ReplicaOptions options) {
+        fixture = GroupFixture.startGroup(3, seed, options);
+        group = fixture.group;
+        leader = group.findLeader();
+        holder = fixture.getFollower(1);
+        stale = fixture.getFollower(2);
+        fixture.commitEntries(5);
+        fixture.scheduler.runFor(1000);
+        group.crashMember(stale);
+        SimulatedDisk backup = group.copyDisk(holder);
+        fixture.commitEntries(5);
+        fixture.scheduler.runFor(20);
+        return backup;
+    }
+
+    private void assertNoElection() {
+        assertThat(fixture.scheduler.runUntil(
+                        () -> group.getStatus(holder).role() == Role.LEADER
+                                || group.getStatus(stale).role() == Role.LEADER,
+                        10_000))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "3, true", "4, true", "5, true"})
+    void groupWaitsForTheOtherHolder(long seed, boolean powerLoss) {
+        SimulatedDisk backup = commitAfterCopy(seed, ReplicaOptions.DEFAULT);
+        group.pauseMember(leader);
+        if (powerLoss) {
+            group.cutPower(holder);
+        }
+        group.restoreDisk(holder, backup);
+        group.startAll();
+        assertNoElection();
+        group.cutPower(holder);
+        group.startAll();
+        assertNoElection();
+        assertThat(group.getStatus(holder).role()).isEqualTo(Role.RECOVERING);
+        group.resumeMember(leader);
+        fixture.commitEntries(5);
+        fixture.awaitConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void sealExposesARollbackThatKeepsTheFileAttributes(long seed) {
+        SimulatedDisk backup = commitAfterCopy(seed, ReplicaOptions.DEFAULT);
+        group.crashMember(leader);
+        group.replaceContent(holder, backup);
+        group.startMember(holder);
+        group.startMember(stale);
+        assertNoElection();
+        group.startMember(leader);
+        fixture.commitEntries(5);
+        fixture.awaitConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+    void restartedMajorityElects(int memberCount, boolean powerLoss) {
+        fixture = GroupFixture.startGroup(memberCount, 1);
+        fixture.commitEntries(5);
+        IntStream.range(0, memberCount).forEach(powerLoss ? fixture.group::cutPower : fixture.group::crashMember);
+        IntStream.rangeClosed(0, memberCount / 2).forEach(fixture.group::startMember);
+        assertThat(fixture.commitEntries(1)).isLessThan(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 7})
+    void movedGroupElectsOnceAllMembersAreThere(int memberCount) {
+        fixture = GroupFixture.startGroup(memberCount, memberCount);
+        group = fixture.group;
+        fixture.commitEntries(5);
+        IntStream.range(0, memberCount).forEach(index -> group.restoreDisk(index, group.copyDisk(index)));
+        IntStream.range(1, memberCount).forEach(group::startMember);
+        assertThat(fixture.scheduler.runUntil(() -> group.findLeader() >= 0, 5000))
+                .isFalse();
+        group.startMember(0);
+        assertThat(fixture.awaitConvergence()).isLessThan(1500);
+        if (memberCount > 2) {
+            group.crashMember(group.findLeader());
+        }
+        fixture.commitEntries(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void movedGroupElectsWithOneEmptyDisk(int wipedIndex) {
+        commitAfterCopy(wipedIndex, ReplicaOptions.DEFAULT);
+        IntStream.range(0, 3).forEach(index -> group.restoreDisk(index, group.copyDisk(index)));
+        group.wipeDisk(wipedIndex);
+        group.startAll();
+        fixture.commitEntries(5);
+        fixture.awaitConvergence();
+    }
+
+    /** With {@code laterEntryCount} above two checkpoints, the new leader has deleted the point of divergence. */
+    @ParameterizedTest
+    @CsvSource({"pause, 5", "crash, 5", "power, 5", "pause, 400", "crash, 400"})
+    void memberKeepsCommittedEntriesThatItsLeaderLacks(String fault, int laterEntryCount) {
+        SimulatedDisk backup = commitAfterCopy(1, GroupFixture.SMALL_CHECKPOINTS);
+        fixture.scheduler.runFor(fault.equals("power") ? 600 : 0);
+        switch (fault) {
+            case "pause" -> group.pauseMember(leader);
+            case "crash" -> group.crashMember(leader);
+            default -> group.cutPower(leader);
+        }
+        fixture.history.allowFork();
+        List<SimulatedDisk.Batch> batches = List.copyOf(group.getDisk(leader).batches);
+        long startOffset = group.getDisk(leader).getLogStartOffset();
+        group.restoreVolume(holder, backup);
+        group.startMember(holder);
+        group.startMember(stale);
+        fixture.startLoad(2);
+        fixture.waitUntil(
+                "the other members commit",
+                () -> group.getStateMachine(stale).getAppliedCount() > 10 + laterEntryCount);
+        fixture.stopLoad();
+        group.resumeMember(leader);
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            group.startMember(leader);
+            fixture.scheduler.runFor(5000);
+            assertThat(group.getStatus(leader).role()).isEqualTo(Role.RECOVERING);
+            assertThat(group.getDisk(leader).getLogStartOffset()).isEqualTo(startOffset);
+            assertThat(group.getDisk(leader).batches).startsWith(batches.toArray(SimulatedDisk.Batch[]::new));
+            group.cutPower(leader);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.bwbroker.simulation.replication;
+
+import io.bwbroker.node.replication.NetworkProbe;
+import java.util.BitSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+
+/** A member's view of the network. As a follower, it learns of a neighbour only from the probe before the last. */
+public final class SimulatedProbe implements NetworkProbe {
+    public static final int NEIGHBOUR_COUNT = 3;
+
+    private final BitSet cutNeighbours;
+    private final BooleanSupplier leading;
+    private final IntToLongFunction retransmitCounts;
+    private BitSet sentProbes = new BitSet();
+    private BitSet answeredProbes = new BitSet();
+    private long probeCount;
+
+    SimulatedProbe(BitSet cutNeighbours, BooleanSupplier leading, IntToLongFunction retransmitCounts) {
+        this.cutNeighbours = cutNeighbours;
+        this.leading = leading;
+        this.retransmitCounts = retransmitCounts;
+    }
+
+    public long getProbeCount() {
+        return probeCount;
+    }
+
+    @Override
+    public int getNeighbourCount() {
+        return NEIGHBOUR_COUNT;
+    }
+
+    @Override
+    public BitSet findReachableNeighbours() {
+        BitSet reachable = new BitSet();
+        reachable.set(0, NEIGHBOUR_COUNT);
+        reachable.andNot(cutNeighbours);
+        if (!leading.getAsBoolean()) {
+            reachable.and(answeredProbes);
+        }
+        return reachable;
+    }
+
+    @Override
+    public void probeNeighbours(BitSet neighbours) {
+        answeredProbes = sentProbes;
+        sentProbes = neighbours;
+        probeCount += neighbours.cardinality();
+    }
+
+    @Override
+    public long getRetransmitCount(int memberIndex) {
+        return retransmitCounts.applyAsLong(memberIndex);
+    }
+}
