@@ -322,6 +322,36 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/recovery:
+    get:
+      operationId: getRecovery
+      tags: [operator]
+      summary: Show how far the domain has recovered from a restore or a rollback
+      responses:
+        "200":
+          description: The progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/resume:
+    post:
+      operationId: resumeAdmission
+      tags: [operator]
+      summary: Admit new reservations again after a restore or a rollback
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResumeRequest"}}}
+      responses:
+        "200":
+          description: The domain admits new reservations.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
+        "409":
+          description: A neighbour is not recovered, and `force` is not set.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/backup:
     get:
       operationId: getBackup
@@ -933,6 +963,40 @@ components:
         billing_time:
           $ref: "#/components/schemas/Time"
           description: "Assigns the billing period. Equal in every domain."
+    ResumeRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        force:
+          type: boolean
+          description: Admit although a neighbour is not recovered. Its capacity may then be sold twice.
+    Recovery:
+      type: object
+      required: [state, recovered_count, neighbours, conflicts]
+      properties:
+        state: {type: string, enum: [serving, recovering, awaiting_resume]}
+        recovered_count:
+          type: integer
+          format: int64
+          description: The commits and releases that the domain has ever taken from its neighbours.
+        neighbours: {type: array, items: {$ref: "#/components/schemas/RecoveryNeighbour"}}
+        conflicts:
+          type: array
+          description: Up to 100 authentic records that cannot be applied yet.
+          items: {$ref: "#/components/schemas/RecoveryConflict"}
+    RecoveryNeighbour:
+      type: object
+      required: [domain, state]
+      properties:
+        domain: {type: string}
+        state: {type: string, enum: [unheard, scanning, awaiting_holds, awaiting_neighbour, conflict, recovered]}
+    RecoveryConflict:
+      type: object
+      required: [reservation_id, neighbour, detail]
+      properties:
+        reservation_id: {type: string}
+        neighbour: {type: string}
+        detail: {type: string}
     ReconciliationRequest:
       type: object
       additionalProperties: false

@@ -7,6 +7,8 @@ import io.bwbroker.core.origin.Calls;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderContext;
@@ -22,7 +24,10 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,15 +43,25 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private record Leadership(
             LeaderContext context,
             Calls calls,
-            Coordinator coordinator,
+            RollbackGuard guard,
+            Participant participant,
             CustomerHandler customers,
             OperatorHandler operators) {}
+
+    /** How long a new leader waits for the evidence of a neighbour. The standby connections of a failover need one round trip. */
+    private static final long WITNESS_TIMEOUT_MS = 300;
+    /** A node that has just started, as every rolled-back one has, must first connect. */
+    private static final long STARTUP_WITNESS_TIMEOUT_MS = 2000;
+
+    private static final long STARTUP_PERIOD_MS = 10_000;
 
     private final String domainId;
     private final Supplier<DomainConfig> bootstrapConfig;
     private final KeyValueStore store;
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
+    private final long startMs;
+    private final Set<String> connectedNeighbours = new TreeSet<>();
     private DomainState state;
     private @Nullable Leadership leadership;
 
@@ -62,6 +77,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         this.store = store;
         this.environment = environment;
         this.options = options;
+        this.startMs = environment.getMonotonicMs();
         this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigCommitted);
     }
 
@@ -96,6 +112,21 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onLeadershipGained(int term) {
         LeaderLog log = new LeaderLog(state, store);
+        boolean starting = environment.getMonotonicMs() - startMs < STARTUP_PERIOD_MS;
+        long witnessTimeoutMs = starting ? STARTUP_WITNESS_TIMEOUT_MS : WITNESS_TIMEOUT_MS;
+        connectedNeighbours.clear();
+        startHandlers(term, log, state.isBootstrapped() ? witnessTimeoutMs : 0);
+    }
+
+    /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */
+    private void restartHandlers() {
+        Leadership previous = Objects.requireNonNull(leadership, "not the leader");
+        startHandlers(previous.context.term(), previous.context.log(), 0);
+        List.copyOf(connectedNeighbours).forEach(this::onNeighbourConnected);
+        previous.calls.failAll();
+    }
+
+    private void startHandlers(int term, LeaderLog log, long witnessTimeoutMs) {
         Scheduler scheduler = new Scheduler(environment::getMonotonicMs);
         LeaderContext context = new LeaderContext(
                 domainId,
@@ -118,14 +149,19 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
         }
-        Coordinator coordinator = new Coordinator(context);
+        RollbackGuard guard = new RollbackGuard(context, this::restartHandlers);
+        Coordinator coordinator = guard.getCoordinator();
         leadership = new Leadership(
                 context,
                 new Calls(context),
-                coordinator,
+                guard,
+                coordinator.getParticipant(),
                 new CustomerHandler(context, coordinator),
                 new OperatorHandler(context));
-        runAsLeader(leader -> leader.context.clockGuard().start());
+        runAsLeader(leader -> {
+            leader.context.clockGuard().start();
+            leader.guard.start(witnessTimeoutMs);
+        });
     }
 
     @Override
@@ -153,12 +189,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onNeighbourConnected(String neighbourId) {
-        runAsLeader(leader -> leader.coordinator.getParticipant().onNeighbourConnected(neighbourId));
+        connectedNeighbours.add(neighbourId);
+        runAsLeader(leader -> {
+            leader.guard.sendEvidence(neighbourId);
+            leader.participant.onNeighbourConnected(neighbourId);
+        });
     }
 
     @Override
     public void onNeighbourDisconnected(String neighbourId) {
-        runAsLeader(leader -> leader.coordinator.getParticipant().onNeighbourDisconnected(neighbourId));
+        connectedNeighbours.remove(neighbourId);
+        runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
     }
 
     @Override
@@ -166,7 +207,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         // The hottest call, so it allocates no lambda for runAsLeader.
         Leadership leader = leadership;
         if (leader != null) {
-            leader.coordinator.getParticipant().onSignal(neighbourId, signal);
+            if (signal.getBorderMessage().isEmpty()) {
+                leader.participant.onSignal(neighbourId, signal);
+            } else {
+                leader.guard.onBorderMessage(neighbourId, signal);
+            }
             leader.context.scheduler().runTasks();
         }
     }
@@ -174,32 +219,62 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void reserve(
             String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleCall(callback, (leader, call) -> leader.customers.reserve(customer, requestId, request, call));
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRequest(customer, requestId);
+            leader.customers.reserve(customer, requestId, request, call);
+        });
     }
 
     @Override
     public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleCall(callback, (leader, call) -> leader.customers.getReservation(customer, requestId, call));
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.getReservation(customer, requestId, call);
+        });
     }
 
     @Override
     public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleCall(callback, (leader, call) -> leader.customers.release(customer, requestId, call));
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.release(customer, requestId, call);
+        });
     }
 
     @Override
     public void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleCall(callback, (leader, call) -> leader.customers.quote(customer, request, call));
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            leader.customers.quote(customer, request, call);
+        });
     }
 
     @Override
     public void awaitReservationListing(String customer, Consumer<Reply<Long>> callback) {
-        handleCall(callback, (leader, call) -> leader.customers.awaitReservationListing(customer, call));
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.awaitReservationListing(customer, call);
+        });
     }
 
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
-        handleCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+        handleWitnessedCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+    }
+
+    @Override
+    public void getRecovery(Consumer<Reply<RecoveryReport>> callback) {
+        handleWitnessedCall(
+                callback,
+                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport())));
+    }
+
+    @Override
+    public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.resumeAdmission(actor, force);
+            call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport()));
+        });
     }
 
     @Override
@@ -217,6 +292,19 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public DomainView getLocalView() {
         return new StateView(state, environment);
+    }
+
+    /** As {@link #handleCall}, once the neighbours have had their chance to show a new leader that its state was rolled back. */
+    private <T> void handleWitnessedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+        Leadership current = leadership;
+        if (current == null || !current.guard.isWaitingForWitnesses()) {
+            handleCall(callback, handler);
+        } else {
+            handleCall(
+                    callback,
+                    (leader, call) ->
+                            leader.guard.runAfterWitnesses(() -> call.runHandler(() -> handler.accept(leader, call))));
+        }
     }
 
     private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {

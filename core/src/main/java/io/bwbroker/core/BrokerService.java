@@ -28,6 +28,12 @@ public interface BrokerService {
     /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
     void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
 
+    /** Replies with the progress of the recovery from a restore or a rollback. */
+    void getRecovery(Consumer<Reply<RecoveryReport>> callback);
+
+    /** Ends the suspension that follows a restore or a rollback. Without {@code force}, every neighbour must be recovered. */
+    void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback);
+
     /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is committed. */
     void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback);
 

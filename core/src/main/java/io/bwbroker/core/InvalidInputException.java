@@ -12,7 +12,7 @@ public final class InvalidInputException extends RuntimeException {
     }
 
     public InvalidInputException(Reply.Kind kind, String field, String problem) {
-        super(field + ": " + problem, null, false, false);
+        super(field.isEmpty() ? problem : field + ": " + problem, null, false, false);
         this.kind = kind;
         this.field = field;
     }

@@ -39,7 +39,7 @@ class StalledHoldEventTest extends SimulatedEnvironment {
                         .setDurationS(3600)
                         .build(),
                 _ -> {});
-        holder.onSignal("a", signals.getFirst());
+        holder.onSignal("a", signals.getLast());
 
         runUntil(holder, 4900);
         assertThat(events).isEmpty();

@@ -3,7 +3,7 @@ package io.bwbroker.cli.carrier;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Terms;
 
-/** The admission rule that refuses every request between a restore and {@code carrier resume}. */
+/** The admission rule with which a restore of state format version 1 has suspended a domain. {@code carrier resume} removes it. */
 final class AdmissionSuspension {
     private static final AdmissionRule RULE = AdmissionRule.newBuilder()
             .setName("suspended-after-restore")
@@ -14,12 +14,6 @@ final class AdmissionSuspension {
 
     static boolean isSuspended(Terms terms) {
         return terms.getAdmission().getRulesList().contains(RULE);
-    }
-
-    static Terms addTo(Terms terms) {
-        Terms.Builder result = removeFrom(terms).toBuilder();
-        result.getAdmissionBuilder().addRules(0, RULE);
-        return result.build();
     }
 
     static Terms removeFrom(Terms terms) {

@@ -5,7 +5,6 @@ import io.bwbroker.cli.topology.DocumentFile;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.node.config.ProtoJson;
 import io.bwbroker.proto.DomainDescriptor;
-import io.bwbroker.proto.Terms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +26,8 @@ import picocli.CommandLine.Parameters;
             ReplaceNodeCommand.class,
             BackupCommand.class,
             VerifyBackupCommand.class,
-            RestoreCommand.class
+            RestoreCommand.class,
+            ResumeCommand.class
         })
 public final class CarrierCommand {
     static final String DESCRIPTOR_REMINDER = "The descriptor has changed: send it to the other carriers.";
@@ -125,15 +125,6 @@ public final class CarrierCommand {
             @Option(names = "--after", paramLabel = "SEQ", description = "Skips the changes up to this one.")
                     long afterSeq) {
         carrier.printListing("changes?after=" + afterSeq, "seq", "time", "actor", "change");
-    }
-
-    @Command(name = "resume", description = "Admits new reservations again after a restore.")
-    void resumeAdmission(@Mixin Carrier carrier) throws IOException {
-        Terms terms = TermsCommand.readTerms(carrier);
-        if (AdmissionSuspension.isSuspended(terms)) {
-            carrier.call("PUT", "terms", Carrier.toJson(AdmissionSuspension.removeFrom(terms)));
-        }
-        System.out.println("The domain admits new reservations.");
     }
 
     private static DomainDescriptor readDescriptor(Path file) {

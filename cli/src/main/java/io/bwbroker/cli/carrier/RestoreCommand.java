@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description =
-                "Replaces the state of every node of a stopped domain with a backup. Everything after the backup is lost here, but not in the neighbours.")
+                "Replaces the state of every node of a stopped domain with a backup. The domain then recovers later reservations from its neighbours.")
 final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private Carrier carrier = new Carrier();
@@ -47,7 +47,8 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--keep-admitting",
-            description = "Does not suspend admission. Safe only if nothing was confirmed after the backup.")
+            description =
+                    "Admits again as soon as the domain has recovered from every neighbour, without `carrier resume`.")
     private boolean keepsAdmitting;
 
     @Override
@@ -75,6 +76,7 @@ final class RestoreCommand implements Callable<Integer> {
                     listChanges(backup.getState().getConfig().getMessage(), descriptor, nodes, now)) {
                 backup.changeConfig(change, now);
             }
+            backup.suspendAdmission(!keepsAdmitting);
             // All old state goes first, so that an interrupted restore never leaves both kinds.
             for (Path dataDirectory : usedDirectories) {
                 archiveState(dataDirectory);
@@ -86,8 +88,8 @@ final class RestoreCommand implements Callable<Integer> {
             }
             System.out.println(VerifyBackupCommand.describeBackup(backup));
             System.out.println(
-                    "Start the nodes, repeat later configuration changes and revocations, and run `bwbroker reconcile`."
-                            + (keepsAdmitting ? "" : " New requests are refused until `carrier resume`."));
+                    "Start the nodes, and repeat later configuration changes and revocations. The domain admits nothing until it has recovered from its neighbours"
+                            + (keepsAdmitting ? "." : " and you have run `carrier resume`."));
         }
         return 0;
     }
@@ -149,9 +151,7 @@ final class RestoreCommand implements Callable<Integer> {
                             .setId("operator-restored-" + now.getEpochSecond())
                             .setTokenSha256(tokenHash)));
         }
-        if (!keepsAdmitting) {
-            changes.add(ConfigChange.newBuilder().setSetTerms(AdmissionSuspension.addTo(config.getTerms())));
-        }
+
         return changes.stream().map(ConfigChange.Builder::build).toList();
     }
 }

@@ -221,7 +221,7 @@ class CarrierIT {
                 directory.resolve("altered.backup"), Files.readString(backup).replace("\"term\":", "\"term\":1"));
         assertFails("core", "carrier restore altered.backup", "checksum does not match");
 
-        String lostId = reserveFeed().reservationId();
+        assertThat(reserveFeed().isConfirmed()).isTrue();
         run("core", "cluster down");
         Path dataDirectory = directory.resolve("core/domains/core/nodes/core-3/data");
         Path staleState = Files.move(dataDirectory, directory.resolve("stale"));
@@ -236,10 +236,8 @@ class CarrierIT {
         assertThat(listLogLines("core")).anyMatch(line -> line.contains("Imported the store"));
 
         assertThat(Objects.requireNonNull(reserveFeed().refusal()).detail()).contains("suspended-after-restore");
-        CommandResult reconciliation = executeCommand("core", "reconcile --json");
-        assertThat(reconciliation.exitCode()).isEqualTo(1);
-        assertThat(reconciliation.stdout()).contains(lostId);
         run("core", "carrier resume");
+        checkLedgersAgree();
         assertThat(reserveFeed().isConfirmed()).isTrue();
     }
 

@@ -58,13 +58,7 @@ public final class AdmissionControl {
 
     /** {@code horizonS} is the time before which the calendars are pruned. */
     public Verdict evaluate(LocalAttempt local, long horizonS) {
-        Attempt attempt = local.attempt();
-        Allocation.Builder allocation = Allocation.newBuilder()
-                .setReservationId(local.getReservationId())
-                .setMbps(attempt.getMbps())
-                .setStartS(attempt.getStartS())
-                .setEndS(attempt.getEndS())
-                .setUpstreamDomain(local.getUpstreamDomain());
+        Allocation.Builder allocation = local.createAllocation();
         Refusal.Builder refusal = collectOwnLinks(local, allocation);
         if (refusal == null) {
             refusal = checkPolicy(local, horizonS);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.Limits;
 import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
 import java.util.Objects;
@@ -67,6 +68,16 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index) {
     /** Returns whether {@code key} holds nothing but the known fields of the attempt, each once. */
     public boolean isCanonical() {
         return attempt.getUnknownFields().isEmpty() && attempt.getSerializedSize() == key.size();
+    }
+
+    /** Returns the allocation of this attempt, to which the caller adds this domain's links. */
+    public Allocation.Builder createAllocation() {
+        return Allocation.newBuilder()
+                .setReservationId(getReservationId())
+                .setMbps(attempt.getMbps())
+                .setStartS(attempt.getStartS())
+                .setEndS(attempt.getEndS())
+                .setUpstreamDomain(getUpstreamDomain());
     }
 
     public String getReservationId() {

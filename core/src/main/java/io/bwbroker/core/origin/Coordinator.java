@@ -7,6 +7,7 @@ import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.routing.Route;
 import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;
@@ -20,6 +21,7 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements OriginListener {
     private static final long MIN_RESEND_INTERVAL_MS = 300;
     private static final long FULL_LINK_MEMORY_MS = 5000;
+    private static final long SEQUENCE_EPOCH_MS =
+            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+    private static final long SEQUENCES_PER_MS = 1000;
 
     private final LeaderContext context;
     private final Participant participant;
@@ -44,15 +49,15 @@ public final class Coordinator implements OriginListener {
 
     private long attemptCount;
 
-    /** Resumes what earlier leaders left open. */
-    public Coordinator(LeaderContext context) {
+    public Coordinator(LeaderContext context, SignalFilter filter) {
+        // A rollback makes a domain repeat its terms, but not its time.
+        this.attemptCount = Math.max(0, context.getTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
         this.context = context;
         this.shedder = new LoadShedder(context.options().shedThreshold(), holdLatency);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
-        this.participant = new Participant(context, this);
+        this.participant = new Participant(context, this, filter);
         this.relations = new Relations(context);
         context.scheduler().enqueue(new RelationMigration(context)::start);
-        context.scheduler().enqueue(this::resumeOpenReservations);
     }
 
     public Participant getParticipant() {
@@ -223,7 +228,8 @@ public final class Coordinator implements OriginListener {
         progressCheck.ensureScheduled();
     }
 
-    private void resumeOpenReservations() {
+    /** Resumes what earlier leaders left open and what a recovery has added. Undecided requests wait unless {@code admitting}. */
+    public void resumeOpenReservations(boolean admitting) {
         Map<ByteString, LocalAttempt> attemptsByReservation = new HashMap<>();
         for (LocalAttempt local : participant.listOwnAttempts()) {
             attemptsByReservation.put(
@@ -233,6 +239,9 @@ public final class Coordinator implements OriginListener {
         }
         for (Reservation reservation : List.copyOf(context.state().getOpenReservations())) {
             ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+            if (findOperation(key) != null || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
+                continue;
+            }
             LocalAttempt inherited = attemptsByReservation.get(key);
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
                 startCompletion(key, reservation, true);

@@ -31,7 +31,13 @@ record Relations(LeaderContext context) {
         boolean booked = reservation.getPhase() == Reservation.Phase.COMMITTING
                 || reservation.getPhase() == Reservation.Phase.CONFIRMED;
         if (request.hasDiverseFrom()) {
-            Reservation primary = getReservation(reservation.getCustomer(), request.getDiverseFrom());
+            // A restore can lose the primary for good.
+            Reservation primary = context.log()
+                    .findReservation(
+                            StoreKeys.createReservationKey(reservation.getCustomer(), request.getDiverseFrom()));
+            if (primary == null) {
+                return record;
+            }
             Set<String> backups = new TreeSet<>(primary.getBackupsList());
             if (booked ? backups.add(requestId) : backups.remove(requestId)) {
                 record.addRelatedReservations(primary.toBuilder().clearBackups().addAllBackups(backups));

@@ -5,11 +5,13 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,22 +19,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The second phase in one domain. */
 record CommitHandler(
-        LeaderContext context, Map<ByteString, Participation> participations, SignalSender sender, OfferSigner signer) {
+        LeaderContext context,
+        Map<ByteString, Participation> participations,
+        SignalSender sender,
+        OfferSigner signer,
+        ReceiptSealer sealer) {
     /** {@code offers} starts with this domain's own. */
-    void onCommit(LocalAttempt local, List<Offer> offers) {
+    void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
         Participation participation = participations.get(local.key());
         if (participation != null && participation.isHolding()) {
             if (offers.getFirst().getMac() != signer.computeMac(participation.hold, offers.subList(1, offers.size()))) {
                 context.environment().logEvent("signal_rejected", local.getReservationId(), "COMMIT with a wrong MAC");
                 return;
             }
-            appendCommit(participation, offers, LogRecord.newBuilder());
+            appendCommit(participation, offers, ReceiptSealer.limitSize(receipts), LogRecord.newBuilder());
         }
         forwardCommit(local);
     }
 
     /** Adds the commit to {@code record}. The price is that of the hold, whatever {@code offers} says of it. */
-    void appendCommit(Participation participation, List<Offer> offers, LogRecord.Builder record) {
+    void appendCommit(
+            Participation participation,
+            List<Offer> offers,
+            List<ByteString> upstreamReceipts,
+            LogRecord.Builder record) {
+        participation.receipts = addOwnReceipt(participation, offers.getFirst().getMac(), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;
         participation.lastActivityMs = context.getNowMs();
@@ -40,6 +51,7 @@ record CommitHandler(
                 .append(record.setCommit(CommitRecord.newBuilder()
                         .setHoldSeq(participation.hold.getDecision().getSeq())
                         .addAllDownstreamOffers(participation.downstreamOffers)
+                        .addAllReceipts(participation.receipts)
                         .setTimeMs(context.getTimeMs())));
         participation.entry.markAwaited();
         if (participation.local.attempt().getDomainsCount() > 1) {
@@ -65,7 +77,8 @@ record CommitHandler(
             return true;
         }
         Signal.Builder commit = createSignal(Signal.Type.COMMIT, local)
-                .addAllOffers(Objects.requireNonNull(participation.downstreamOffers));
+                .addAllOffers(Objects.requireNonNull(participation.downstreamOffers))
+                .addAllReceipts(participation.receipts);
         if (local.isOrigin()) {
             // Rule 8: once every hold is committed, a later leader of the origin reaches the same decision.
             participation.holdEntry.afterCommit(() -> sender.sendDownstream(local, commit));
@@ -84,6 +97,22 @@ record CommitHandler(
         }
     }
 
+    /** The last domain has no one to give a receipt to. Upstream keeps its offer. */
+    private List<ByteString> addOwnReceipt(
+            Participation participation, long offerMac, List<ByteString> upstreamReceipts, LogRecord.Builder record) {
+        if (participation.local.isLast()) {
+            return upstreamReceipts;
+        }
+        CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(participation.hold.getOffer());
+        if (record.hasReservation()) {
+            receipt.setReservation(ReservationReceipts.reduce(record.getReservation()));
+        }
+        List<ByteString> receipts = new ArrayList<>(upstreamReceipts.size() + 1);
+        receipts.addAll(upstreamReceipts);
+        receipts.add(sealer.sealCommit(offerMac, receipt.build()));
+        return receipts;
+    }
+
     /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */
     private @Nullable Participation findCommitted(LocalAttempt local) {
         Participation participation = participations.get(local.key());
@@ -97,6 +126,7 @@ record CommitHandler(
         participation =
                 new Participation(local, segment.getHold(), context.log().getOpenEntry(), context.getNowMs());
         participation.downstreamOffers = segment.getDownstreamOffersList();
+        participation.receipts = segment.getCommitReceiptsList();
         participations.put(local.key(), participation);
         return participation;
     }

@@ -166,17 +166,7 @@ final class HoldHandler {
     }
 
     private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
-        Hold hold = Hold.newBuilder()
-                .setAttempt(local.key())
-                .setDecision(
-                        context.createDecision(verdict.allocation().getReservationId(), local.getAttemptId(), null))
-                .setAllocation(verdict.allocation())
-                .setOffer(verdict.offer())
-                .setUpstreamDomain(local.getUpstreamDomain())
-                .setDownstreamDomain(local.getDownstreamDomain())
-                .setPayer(local.getPayer())
-                .setBillingTimeS(local.attempt().getArrivalMs() / 1000)
-                .build();
+        Hold hold = context.createHold(local, verdict.allocation(), verdict.offer());
         PendingEntry entry = context.log().append(LogRecord.newBuilder().setHold(hold));
         // The decision of a path of one domain follows at once, in the same entry.
         if (local.attempt().getDomainsCount() > 1) {
@@ -210,13 +200,14 @@ final class HoldHandler {
 
     /**
      * Rule 8: a hold that may have been voted on leaves a tombstone. A deposed leader of the origin could otherwise hold
-     * again at a lower price, and commit an attempt that its successor has aborted for {@code max_price_micros}.
+     * again at a lower price, and commit an attempt that its successor has aborted for {@code max_price_micros}. So does a hold that the origin has
+     * inherited, whose {@code COMMIT} may have left a receipt that would otherwise look like evidence of a rollback.
      */
     private void dropHold(Participation participation) {
         LocalAttempt local = participation.local;
         long holdSeq = participation.hold.getDecision().getSeq();
         participations.remove(local.key());
-        if (participation.revocable || local.isOrigin()) {
+        if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
             context.log().append(LogRecord.newBuilder().setAbortHold(holdSeq));
         } else {
             refusals.replaceHoldWithTombstone(local, holdSeq);

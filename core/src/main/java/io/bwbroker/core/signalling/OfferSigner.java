@@ -14,15 +14,15 @@ import java.util.List;
  * it has logged its hold, so a later leader can trust them only because {@code COMMIT} returns them with this MAC. The
  * key never leaves the domain.
  */
-final class OfferSigner {
+public final class OfferSigner {
     private final HashFunction mac;
 
-    OfferSigner(StateHeader header) {
+    public OfferSigner(StateHeader header) {
         this.mac = Hashing.sipHash24(header.getMacKeyHigh(), header.getMacKeyLow());
     }
 
     /** The MAC covers the downstream MACs too, so that upstream cannot have this domain commit and the next one not. */
-    long computeMac(Hold hold, List<Offer> downstreamOffers) {
+    public long computeMac(Hold hold, List<Offer> downstreamOffers) {
         Hasher hasher = mac.newHasher()
                 .putInt(hold.getAttempt().size())
                 .putBytes(hold.getAttempt().asReadOnlyByteBuffer());

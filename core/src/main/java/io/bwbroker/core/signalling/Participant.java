@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A domain's part in every attempt that crosses it, the origin's own included. It dispatches signals, and recovers
@@ -35,6 +36,7 @@ public final class Participant implements NeighbourListener {
 
     private final LeaderContext context;
     private final Map<ByteString, Participation> participations = new LinkedHashMap<>();
+    private final SignalFilter filter;
     private final SignalSender sender;
     private final HoldHandler holds;
     private final CommitHandler commits;
@@ -48,15 +50,17 @@ public final class Participant implements NeighbourListener {
     private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. */
-    public Participant(LeaderContext context, OriginListener origin) {
+    public Participant(LeaderContext context, OriginListener origin, SignalFilter filter) {
         this.context = context;
+        this.filter = filter;
+        ReceiptSealer sealer = new ReceiptSealer(context.state().getHeader());
         OfferSigner signer = new OfferSigner(context.state().getHeader());
         sender = new SignalSender(context, origin);
         RefusalRecorder refusals = new RefusalRecorder(context, sender);
         holds = new HoldHandler(context, participations, sender, signer, refusals);
         recoveries = new RecoveryHandler(context, participations, sender, holds, refusals);
-        commits = new CommitHandler(context, participations, sender, signer);
-        releases = new ReleaseHandler(context, sender);
+        commits = new CommitHandler(context, participations, sender, signer, sealer);
+        releases = new ReleaseHandler(context, sender, sealer);
         probes = new ProbeHandler(context, sender);
         stallCheck = context.scheduler().createPeriodicCheck(this::checkStalledAttempts);
         for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
@@ -83,7 +87,7 @@ public final class Participant implements NeighbourListener {
     /** Appends the origin's decision, in {@code record} with the new value of the reservation, and starts the commit. */
     public void decide(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
         Participation participation = Objects.requireNonNull(participations.get(local.key()), "the origin has no hold");
-        commits.appendCommit(participation, offers, record);
+        commits.appendCommit(participation, offers, List.of(), record);
         resendCommit(local);
         holds.scheduleQueueCheck();
     }
@@ -95,7 +99,45 @@ public final class Participant implements NeighbourListener {
 
     /** Starts or repeats the release of the {@code RELEASING} reservation in {@code record}, which becomes the release record. */
     public void release(LocalAttempt local, LogRecord.Builder record) {
-        releases.onRelease(local, record.getReservation().getReleasedAtS(), record);
+        releases.onRelease(local, record.getReservation().getReleasedAtS(), List.of(), record);
+    }
+
+    /** Returns the unresolved hold of the attempt, if there is one. */
+    public @Nullable Hold findHold(LocalAttempt local) {
+        Participation participation = participations.get(local.key());
+        return participation != null && participation.isHolding() ? participation.hold : null;
+    }
+
+    /** Returns whether the attempt has a hold for which no leader of this domain has voted. */
+    public boolean hasUnansweredHold(LocalAttempt local) {
+        Participation participation = participations.get(local.key());
+        return participation != null && participation.revocable;
+    }
+
+    /** Nobody can have relied on these holds. Their origins learn of it when they repeat {@code HOLD}. */
+    public void dropUnansweredHolds() {
+        for (Participation participation : List.copyOf(participations.values())) {
+            if (participation.revocable) {
+                holds.withdraw(participation.local);
+            }
+        }
+    }
+
+    /** The caller appends the record that replaces the attempt's hold, if it has one. */
+    public void forgetAttempt(LocalAttempt local) {
+        participations.remove(local.key());
+    }
+
+    /** Answers as for {@code RECOVER}, without asking the filter. */
+    public void answerRecover(LocalAttempt local) {
+        recoveries.onRecover(local);
+    }
+
+    /** At the origin: sends {@code ABORT} unless the attempt is in progress or committed, whatever its term. */
+    public void abortUnknownAttempt(LocalAttempt local) {
+        if (!participations.containsKey(local.key())) {
+            holds.onAbort(local);
+        }
     }
 
     @Override
@@ -115,12 +157,12 @@ public final class Participant implements NeighbourListener {
         } else if (participation != null
                 || !needsSegment(signal.getType())
                 || context.store().isResident(Table.SEGMENT.createKey(local.key()))) {
-            dispatch(local, signal);
+            filterAndDispatch(local, signal, participation != null);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
             context.prefetch(Table.SEGMENT.createKey(local.key()), () -> {
                 pendingPrefetchCount--;
-                dispatch(local, signal);
+                filterAndDispatch(local, signal, participations.containsKey(local.key()));
             });
         }
     }
@@ -156,6 +198,12 @@ public final class Participant implements NeighbourListener {
         });
     }
 
+    private void filterAndDispatch(LocalAttempt local, Signal signal, boolean active) {
+        if (!filter.interceptSignal(local, signal, active)) {
+            dispatch(local, signal);
+        }
+    }
+
     private void dispatch(LocalAttempt local, Signal signal) {
         switch (signal.getType()) {
             case HOLD -> holds.onHold(local);
@@ -169,15 +217,15 @@ public final class Participant implements NeighbourListener {
                 if (participation != null && participation.isHolding()) {
                     holdLifetime.addSample(participation.startMs, context.getNowMs());
                 }
-                commits.onCommit(local, signal.getOffersList());
+                commits.onCommit(local, signal.getOffersList(), signal.getReceiptsList());
                 holds.scheduleQueueCheck();
             }
             case COMMITTED -> commits.onCommitted(local);
             case RELEASE -> {
-                releases.onRelease(local, signal.getReleasedAtS(), LogRecord.newBuilder());
+                releases.onRelease(local, signal.getReleasedAtS(), signal.getReceiptsList(), LogRecord.newBuilder());
                 holds.scheduleQueueCheck();
             }
-            case RELEASED -> releases.onReleased(local, signal.getReleaseTimesSList());
+            case RELEASED -> releases.onReleased(local, signal.getReleaseTimesSList(), signal.getReceiptsList());
             case PROBE, QUOTE -> {
                 if (!participations.containsKey(local.key())) {
                     probes.onProbe(local, signal.getType());

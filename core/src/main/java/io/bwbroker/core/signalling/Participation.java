@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.Hold;
@@ -21,6 +22,9 @@ final class Participation {
     /** Non-null once the commit record is appended. */
     @Nullable
     List<Offer> downstreamOffers;
+
+    /** As {@code Segment.commit_receipts}, once the commit record is appended. */
+    List<ByteString> receipts = List.of();
 
     /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */
     boolean revocable;

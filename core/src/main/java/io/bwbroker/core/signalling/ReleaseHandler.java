@@ -2,6 +2,7 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
@@ -10,15 +11,17 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
  * clock bounds. {@code RELEASED} brings the times of the downstream domains, so both sides of a border write the same credit.
  */
-record ReleaseHandler(LeaderContext context, SignalSender sender) {
+record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer sealer) {
     /** At the origin, {@code record} carries the new value of the reservation. */
-    void onRelease(LocalAttempt local, long claimedTimeS, LogRecord.Builder record) {
+    void onRelease(LocalAttempt local, long claimedTimeS, List<ByteString> receipts, LogRecord.Builder record) {
         Segment segment = context.log().findSegment(local.key());
         if (segment == null || !segment.hasHold()) {
             return;
@@ -29,6 +32,8 @@ record ReleaseHandler(LeaderContext context, SignalSender sender) {
             segment = segment.toBuilder()
                     .setReleasedAtS(releasedAtS)
                     .setCreditPending(!local.isLast())
+                    .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
+                    .addReleaseReceipts(sealer.sealRelease(local.key(), List.of(releasedAtS)))
                     .build();
             ReleaseRecord release = local.isLast()
                     ? createCreditRecord(local, segment)
@@ -44,15 +49,18 @@ record ReleaseHandler(LeaderContext context, SignalSender sender) {
             }
         }
         if (local.isLast()) {
-            onReleased(local, List.of());
+            onReleased(local, List.of(), List.of());
         } else {
             sender.sendDownstreamAfterOriginCommit(
-                    local, createSignal(Signal.Type.RELEASE, local).setReleasedAtS(segment.getReleasedAtS()));
+                    local,
+                    createSignal(Signal.Type.RELEASE, local)
+                            .setReleasedAtS(segment.getReleasedAtS())
+                            .addAllReceipts(segment.getReleaseReceiptsList()));
         }
     }
 
     /** Rule 3: relayed only with this domain's own committed credit. */
-    void onReleased(LocalAttempt local, List<Long> downstreamTimesS) {
+    void onReleased(LocalAttempt local, List<Long> downstreamTimesS, List<ByteString> receipts) {
         Segment segment = context.log().findSegment(local.key());
         if (segment == null || !segment.hasReleasedAtS()) {
             return;
@@ -64,10 +72,18 @@ record ReleaseHandler(LeaderContext context, SignalSender sender) {
                     .clearCreditPending()
                     .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                     .build();
+            Set<ByteString> allReceipts = new LinkedHashSet<>(segment.getReleaseReceiptsList());
+            allReceipts.addAll(ReceiptSealer.limitSize(receipts));
+            allReceipts.add(sealer.sealRelease(local.key(), Billing.listReleaseTimesS(segment)));
+            segment = segment.toBuilder()
+                    .clearReleaseReceipts()
+                    .addAllReleaseReceipts(allReceipts)
+                    .build();
             context.log().append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
         }
         Signal released = createSignal(Signal.Type.RELEASED, local)
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
+                .addAllReceipts(segment.getReleaseReceiptsList())
                 .build();
         context.log().afterAppendedRecords(() -> sender.sendUpstream(local, released));
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what a neighbour has sent against the path that the signal carries. */
-final class SignalValidator {
+public final class SignalValidator {
     private SignalValidator() {}
 
     /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
@@ -47,7 +47,7 @@ final class SignalValidator {
         };
     }
 
-    private static boolean isValidTime(long timeS) {
+    public static boolean isValidTime(long timeS) {
         return timeS >= 0 && timeS <= Limits.MAX_TIME_S;
     }
 

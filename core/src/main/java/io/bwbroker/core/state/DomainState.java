@@ -9,6 +9,7 @@ import io.bwbroker.core.ledger.History;
 import io.bwbroker.core.store.KeyValueStore;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.CommitRecord;
@@ -20,6 +21,8 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogEntry;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.RecoveryChange;
+import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
@@ -51,6 +54,7 @@ public final class DomainState {
         PLACE(1, 1, 0),
         ABORT(-1, -1, 0),
         COMMIT(-1, 0, 1),
+        ADOPT(0, 1, 1),
         RELEASE(0, -1, -1);
 
         final int holdSign;
@@ -77,6 +81,7 @@ public final class DomainState {
     private final Transaction.Direct committedTransaction;
     private final LinkTable links = new LinkTable();
     private final HoldTable holds = new HoldTable();
+    private final WitnessTable witnesses = new WitnessTable();
     private final Map<ByteString, Reservation> openReservations = new LinkedHashMap<>();
     private StateHeader.Builder header = StateHeader.newBuilder();
     private ActiveConfig config;
@@ -120,6 +125,15 @@ public final class DomainState {
         return holds;
     }
 
+    public WitnessTable getWitnesses() {
+        return witnesses;
+    }
+
+    /** Returns null unless the domain is suspended, or has yet to recover from a neighbour. */
+    public @Nullable RecoveryState findRecoveryState() {
+        return header.hasRecovery() ? header.getRecovery() : null;
+    }
+
     public StateHeader getHeader() {
         return header.build();
     }
@@ -143,6 +157,15 @@ public final class DomainState {
 
     public @Nullable Reservation findOpenReservation(ByteString reservationKey) {
         return openReservations.get(reservationKey);
+    }
+
+    /** Returns an entry of one record, for {@link #applyCommittedEntry}. */
+    public static byte[] serializeEntry(LogRecord.Builder record) {
+        return LogEntry.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addRecords(record)
+                .build()
+                .toByteArray();
     }
 
     /** Applies a committed entry that this node did not append as the current leader. */
@@ -173,6 +196,8 @@ public final class DomainState {
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
+            case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
             case COMPLETE_RESERVATION -> completeReservation(record.getCompleteReservation(), transaction);
@@ -250,6 +275,7 @@ public final class DomainState {
         links.setCapacities(config.getMessage());
         loadCalendars(header.getHorizonS());
         scanStoredHolds(holds::add);
+        witnesses.load(store);
         store.scan(
                 Table.OPEN_RESERVATION.getFirstKey(),
                 Table.OPEN_RESERVATION.getEndKey(),
@@ -271,18 +297,67 @@ public final class DomainState {
 
     private void applyCommit(CommitRecord commit, Transaction transaction) {
         Hold hold = resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
+        appendAllocation(hold, transaction);
+        appendCharge(hold, commit, transaction);
+    }
+
+    private static void appendAllocation(Hold hold, Transaction transaction) {
         Allocation allocation = hold.getAllocation();
+        appendRow(
+                StoreKeys.createAllocationKey(
+                        allocation.getEndS(), hold.getDecision().getSeq()),
+                allocation,
+                transaction);
+    }
+
+    private void appendCharge(Hold hold, CommitRecord commit, Transaction transaction) {
         long seq = header.getChargeCount() + 1;
         header.setChargeCount(seq);
         appendRow(
                 Table.CHARGE.createKey(seq),
                 Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
                 transaction);
-        appendRow(StoreKeys.createAllocationKey(allocation.getEndS(), commit.getHoldSeq()), allocation, transaction);
-        appendSegment(
-                hold.getAttempt(),
-                Segment.newBuilder().setHold(hold).addAllDownstreamOffers(commit.getDownstreamOffersList()),
-                transaction);
+        Segment segment = Segment.newBuilder()
+                .setHold(hold)
+                .addAllDownstreamOffers(commit.getDownstreamOffersList())
+                .addAllCommitReceipts(commit.getReceiptsList())
+                .build();
+        appendSegment(hold.getAttempt(), segment, transaction);
+        witnesses.addCommit(segment, transaction);
+    }
+
+    /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
+    private void applyAdoption(AdoptionRecord adoption, Transaction transaction) {
+        header.setRecoveredCount(header.getRecoveredCount() + 1);
+        if (adoption.hasHold()) {
+            Hold hold = adoption.getHold();
+            if (adoption.getReplacesHold()) {
+                resolveHold(hold.getDecision().getSeq(), Transition.ABORT, transaction);
+            } else {
+                insertDecision(hold.getDecision(), transaction);
+            }
+            applyTransition(hold, Transition.ADOPT, transaction);
+            if (!adoption.hasRelease()) {
+                appendAllocation(hold, transaction);
+            }
+            appendCharge(hold, adoption.getCommit(), transaction);
+        }
+        if (adoption.hasRelease()) {
+            applyRelease(adoption.getRelease(), transaction);
+        } else if (adoption.hasCredit()) {
+            applyCredit(adoption.getCredit(), transaction);
+        }
+    }
+
+    private void applyRecoveryChange(RecoveryChange change) {
+        if (header.getRecovery().getSuspended() && !change.getState().getSuspended()) {
+            header.setSuspendedUntilMs(change.getTimeMs());
+        }
+        if (change.hasState()) {
+            header.setRecovery(change.getState());
+        } else {
+            header.clearRecovery();
+        }
     }
 
     private void applyDecision(DecisionRecord record, Transaction transaction) {
@@ -293,15 +368,19 @@ public final class DomainState {
             insertDecision(record.getDecision(), transaction);
         }
         if (record.hasRefusal()) {
-            appendSegment(record.getAttempt(), Segment.newBuilder().setRefusal(record.getRefusal()), transaction);
+            appendSegment(
+                    record.getAttempt(),
+                    Segment.newBuilder().setRefusal(record.getRefusal()).build(),
+                    transaction);
         }
     }
 
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
         applyTransition(hold, Transition.RELEASE, transaction);
+        witnesses.addRelease(release.getSegment(), transaction);
         if (release.hasCredit()) {
-            insertCredit(release.getCredit(), transaction);
+            insertCredit(release, transaction);
         } else {
             transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
         }
@@ -312,12 +391,14 @@ public final class DomainState {
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
-        insertCredit(release.getCredit(), transaction);
+        insertCredit(release, transaction);
         transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
         transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
     }
 
-    private void insertCredit(LedgerEntry credit, Transaction transaction) {
+    private void insertCredit(ReleaseRecord release, Transaction transaction) {
+        LedgerEntry credit = release.getCredit();
+        witnesses.addCredit(release.getSegment(), transaction);
         header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
         appendRow(Table.CREDIT.createKey(credit.getSeq()), credit, transaction);
     }
@@ -394,8 +475,8 @@ public final class DomainState {
         transaction.append(key, value, /* visible= */ false);
     }
 
-    private static void appendSegment(ByteString attempt, Segment.Builder segment, Transaction transaction) {
-        transaction.append(Table.SEGMENT.createKey(attempt), segment.build(), /* visible= */ true);
+    private static void appendSegment(ByteString attempt, Segment segment, Transaction transaction) {
+        transaction.append(Table.SEGMENT.createKey(attempt), segment, /* visible= */ true);
     }
 
     private void applyTransition(Hold hold, Transition transition, Transaction transaction) {

@@ -3,8 +3,12 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,20 @@ public record LeaderContext(
     /** Runs {@code task} once {@code key} is cached, unless leadership is lost first. */
     public void prefetch(ByteString key, Runnable task) {
         store.prefetch(key, () -> scheduler.schedule(0, task));
+    }
+
+    /** Returns a hold with the next decision. */
+    public Hold createHold(LocalAttempt local, Allocation allocation, Offer offer) {
+        return Hold.newBuilder()
+                .setAttempt(local.key())
+                .setDecision(createDecision(allocation.getReservationId(), local.getAttemptId(), null))
+                .setAllocation(allocation)
+                .setOffer(offer)
+                .setUpstreamDomain(local.getUpstreamDomain())
+                .setDownstreamDomain(local.getDownstreamDomain())
+                .setPayer(local.getPayer())
+                .setBillingTimeS(local.attempt().getArrivalMs() / 1000)
+                .build();
     }
 
     /** Returns the next decision, which must be appended before another one is created. A null refusal admits. */

@@ -2,6 +2,8 @@ package io.bwbroker.core.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The committed state of a domain, used on the state thread. Reads see all earlier writes. The broker scans it only
@@ -25,4 +27,9 @@ public interface KeyValueStore extends KeyValueView {
 
     /** Loads {@code key} into the cache on another thread, then runs {@code onLoaded} on the state thread. */
     void prefetch(ByteString key, Runnable onLoaded);
+
+    /** Runs {@code query} on the rows as they are now, on another thread if it may block, then {@code onResult} on the state thread. */
+    default <T> void readInBackground(Function<KeyValueView, T> query, Consumer<T> onResult) {
+        onResult.accept(query.apply(this));
+    }
 }

@@ -32,7 +32,9 @@ public final class StoreKeys {
         /** {@code Segment} by serialized attempt. */
         SEGMENT('s'),
         /** {@code Document} by name. */
-        DOCUMENT('u');
+        DOCUMENT('u'),
+        /** {@code Witness} by neighbour and slot. */
+        WITNESS('w');
 
         private final byte prefix;
 

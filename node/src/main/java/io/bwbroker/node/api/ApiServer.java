@@ -8,6 +8,7 @@ import io.bwbroker.node.api.routes.ConfigRoutes;
 import io.bwbroker.node.api.routes.ListingRoutes;
 import io.bwbroker.node.api.routes.NodeRoutes;
 import io.bwbroker.node.api.routes.ReservationRoutes;
+import io.bwbroker.node.backup.RecoveryRoutes;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.reconcile.ReconciliationRoutes;
 import io.netty.channel.Channel;
@@ -36,6 +37,7 @@ public final class ApiServer implements AutoCloseable {
         new ListingRoutes(context, listings).addTo(routes);
         new ConfigRoutes(context).addTo(routes);
         new ReconciliationRoutes(context, listings).addTo(routes);
+        new RecoveryRoutes(context).addTo(routes);
         dispatcher = new Dispatcher(context, limits, routes, counters);
         connections = new ConnectionSet(context.eventLoop(), limits, limits.maxBufferedBytes(), dispatcher);
         edgeConnections = new ConnectionSet(

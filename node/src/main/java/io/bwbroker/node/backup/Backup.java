@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.node.replication.OfflineReplica;
@@ -18,7 +19,6 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.LedgerEntry;
-import io.bwbroker.proto.LogEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.StateHeader;
 import java.io.IOException;
@@ -87,11 +87,16 @@ public final class Backup implements AutoCloseable {
                 .setActor(RESTORE_ACTOR)
                 .setChange(DescriptorSerials.assignSerial(change, time.toEpochMilli()))
                 .setTimeMs(time.toEpochMilli());
-        state.applyCommittedEntry(LogEntry.newBuilder()
-                .setFormatVersion(DomainState.FORMAT_VERSION)
-                .addRecords(LogRecord.newBuilder().setConfigChange(entry))
-                .build()
-                .toByteArray());
+        applyRecord(LogRecord.newBuilder().setConfigChange(entry));
+    }
+
+    /** Makes the restored domain recover from its neighbours before it admits anything. */
+    public void suspendAdmission(boolean awaitsOperator) {
+        applyRecord(RollbackGuard.createRestoreRecord(awaitsOperator));
+    }
+
+    private void applyRecord(LogRecord.Builder record) {
+        state.applyCommittedEntry(DomainState.serializeEntry(record));
         scratch.getStore().markApplied(LogPosition.START);
     }
 

@@ -1,9 +1,14 @@
 package io.bwbroker.simulation.federation;
 
+import static com.google.common.base.Verify.verify;
+
 import io.bwbroker.core.StateMachine.Urgency;
+import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.store.MemoryStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
@@ -12,6 +17,9 @@ import java.util.List;
  * keeps any prefix of the uncommitted entries, a deposed leader runs on for a while, and followers lag or are restored.
  */
 public final class AbstractGroup implements ReplicationGroup {
+    /** The committed state at one moment: a backup, or a copy of every disk. */
+    public record Snapshot(int entryCount, int term) {}
+
     private static final long MIN_ENTRY_INTERVAL_US = 500;
     private static final long DEFERRED_ENTRY_DELAY_US = 25_000;
 
@@ -74,6 +82,27 @@ public final class AbstractGroup implements ReplicationGroup {
             leader = elected;
             elected.onLeadershipGained(term);
         });
+    }
+
+    public Snapshot createSnapshot() {
+        return new Snapshot(domain.getCommittedLog().getSize(), term);
+    }
+
+    /** Returns the disks of all nodes, which are down, to {@code snapshot}. The domain then repeats its later terms. */
+    public void rollBack(Snapshot snapshot) {
+        verify(domain.listNodes().isEmpty(), "%s has running nodes", domain.getId());
+        log.subList(snapshot.entryCount(), log.size()).clear();
+        domain.getCommittedLog().truncate(snapshot.entryCount());
+        uncommittedEntries.clear();
+        replicatedCount = 0;
+        Arrays.fill(appliedCountsAtCrash, snapshot.entryCount());
+        term = snapshot.term();
+    }
+
+    /** As {@link #rollBack}, but as {@code carrier restore} does it: the state is suspended, and no term repeats. */
+    public void restore(Snapshot snapshot, boolean awaitsOperator) {
+        rollBack(new Snapshot(snapshot.entryCount(), term));
+        log.add(DomainState.serializeEntry(RollbackGuard.createRestoreRecord(awaitsOperator)));
     }
 
     @Override

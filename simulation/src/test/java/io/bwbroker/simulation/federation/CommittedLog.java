@@ -29,6 +29,11 @@ public final class CommittedLog {
         return entries.size();
     }
 
+    /** Forgets the entries from {@code index} on, as a domain does that loses all of its disks. */
+    void truncate(int index) {
+        entries.subList(index, entries.size()).clear();
+    }
+
     void recordApplication(SimulatedNode node, int index, byte[] content, List<Write> writes) {
         if (index == entries.size()) {
             entries.add(new Entry(content, writes));

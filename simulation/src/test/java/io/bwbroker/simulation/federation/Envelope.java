@@ -3,6 +3,7 @@ package io.bwbroker.simulation.federation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Signal;
 
 /** A signal between two domains. */
@@ -19,12 +20,23 @@ public record Envelope(String from, String to, Signal signal) {
         return attempt.getDomains(0) + '/' + attempt.getCustomer() + '/' + attempt.getRequestId();
     }
 
+    public BorderMessage parseBorderMessage() {
+        try {
+            return BorderMessage.parseFrom(signal.getBorderMessage());
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("a broker sent a malformed border message", e);
+        }
+    }
+
     public boolean matches(String expectedFrom, String expectedTo, Signal.Type expectedType) {
         return from.equals(expectedFrom) && to.equals(expectedTo) && signal.getType() == expectedType;
     }
 
     @Override
     public String toString() {
+        if (!signal.getBorderMessage().isEmpty()) {
+            return "%s -> %s %s".formatted(from, to, parseBorderMessage().getKindCase());
+        }
         Attempt attempt = parseAttempt(signal.getAttempt());
         return "%s -> %s %s %s attempt=%d/%d path=%s mbps=%d"
                 .formatted(

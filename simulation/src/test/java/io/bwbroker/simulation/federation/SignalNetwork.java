@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The sessions and signals between leaders. A signal reaches any node of its destination that believes that it leads,
@@ -21,6 +22,7 @@ public final class SignalNetwork {
     private final Scheduler scheduler;
     private final Set<Direction> cuts = new HashSet<>();
     private Predicate<Envelope> interceptor = envelope -> false;
+    private UnaryOperator<Envelope> borderRewriter = UnaryOperator.identity();
     private boolean sessionUpdateScheduled;
     private long lastLateArrivalUs = Long.MAX_VALUE;
 
@@ -32,6 +34,11 @@ public final class SignalNetwork {
     /** {@code newInterceptor} sees each signal that is sent, and returns true to drop it. */
     public void setInterceptor(Predicate<Envelope> newInterceptor) {
         interceptor = newInterceptor;
+    }
+
+    /** {@code newRewriter} replaces each border message on its way. The interceptor does not see those. */
+    public void setBorderRewriter(UnaryOperator<Envelope> newRewriter) {
+        borderRewriter = newRewriter;
     }
 
     public void setCut(String from, String to, boolean cut) {
@@ -49,6 +56,10 @@ public final class SignalNetwork {
 
     void sendSignal(SimulatedNode sender, String to, Signal signal) {
         Envelope envelope = new Envelope(sender.getDomain().getId(), to, signal);
+        if (!signal.getBorderMessage().isEmpty()) {
+            sendBorderMessage(sender, envelope);
+            return;
+        }
         federation.trace("%s sends %s", sender, envelope);
         scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
         federation.runCheck(() -> federation.getObserver().onSignalSent(envelope));
@@ -69,6 +80,23 @@ public final class SignalNetwork {
                 });
             }
         } while (scheduler.drawBoolean(conditions.duplicationProbability()));
+    }
+
+    /** A session delivers evidence before its signals, and loses it only by ending. Other border messages may be lost. */
+    private void sendBorderMessage(SimulatedNode sender, Envelope envelope) {
+        federation.trace("%s sends %s", sender, envelope);
+        Conditions conditions = federation.getConditions();
+        boolean lost =
+                !envelope.parseBorderMessage().hasEvidence() && scheduler.drawBoolean(conditions.lossProbability());
+        SimulatedDomain destination = federation.getDomain(envelope.to());
+        if (lost || destination == null || !sender.sessions.containsKey(envelope.to())) {
+            return;
+        }
+        scheduler.schedule(conditions.hopDelayUs(), () -> {
+            if (!isCut(envelope.from(), envelope.to())) {
+                destination.listLeaders().forEach(leader -> deliver(borderRewriter.apply(envelope), leader));
+            }
+        });
     }
 
     private void deliver(Envelope envelope) {

@@ -1,0 +1,97 @@
+package io.bwbroker.cli.carrier;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.Poller;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.proto.Terms;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "resume",
+        description =
+                "Admits new reservations again after a restore, once the domain has recovered from every neighbour.")
+final class ResumeCommand implements Callable<Integer> {
+    private static final long POLL_INTERVAL_MS = 200;
+
+    @Mixin
+    private Carrier carrier = new Carrier();
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "How long to wait for the recovery (default: ${DEFAULT-VALUE}).")
+    private int timeoutS = 20;
+
+    @Option(
+            names = "--force",
+            description =
+                    "Admits at once. The capacity of a neighbour that is not recovered may be sold twice, and a retry charged twice.")
+    private boolean force;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (timeoutS < 0) {
+            throw new CommandException("--wait must not be negative, but is " + timeoutS);
+        }
+        try (OperatorClient operator = carrier.openOperator()) {
+            JsonNode before = new Poller(Duration.ofSeconds(force ? 0 : timeoutS), POLL_INTERVAL_MS)
+                    .pollValue(
+                            () -> operator.call("GET", "/v1/domain/recovery", null), report -> !isRecovering(report));
+            if (isRecovering(before) && !force) {
+                throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
+                        + ". Repeat the command, or add --force to risk selling that capacity twice");
+            }
+            JsonNode after = operator.call("POST", "/v1/domain/resume", Map.of("force", force));
+            listProblems(after).forEach(problem -> System.out.println("Not recovered: " + problem + "."));
+            if (!before.path("state").asText().equals("serving")) {
+                System.out.println("Commits and releases recovered from neighbours: "
+                        + after.path("recovered_count").asLong()
+                        + ". No neighbour knows of reservations between two sites of this domain.");
+            }
+        }
+        Terms terms = TermsCommand.readTerms(carrier);
+        if (AdmissionSuspension.isSuspended(terms)) {
+            carrier.call("PUT", "terms", Carrier.toJson(AdmissionSuspension.removeFrom(terms)));
+        }
+        System.out.println("The domain admits new reservations.");
+        return 0;
+    }
+
+    private static boolean isRecovering(JsonNode report) {
+        return report.path("state").asText().equals("recovering");
+    }
+
+    private static List<String> listProblems(JsonNode report) {
+        List<String> problems = new ArrayList<>();
+        for (JsonNode neighbour : report.path("neighbours")) {
+            String state = neighbour.path("state").asText();
+            if (!state.equals("recovered")) {
+                problems.add("neighbour " + neighbour.path("domain").asText() + " " + describeState(state));
+            }
+        }
+        for (JsonNode conflict : report.path("conflicts")) {
+            problems.add(conflict.path("reservation_id").asText() + ": "
+                    + conflict.path("detail").asText());
+        }
+        return problems;
+    }
+
+    private static String describeState(String state) {
+        return switch (state) {
+            case "scanning" -> "is still sending its records";
+            case "awaiting_holds" -> "has holds that may still commit";
+            case "awaiting_neighbour" -> "is recovering too";
+            case "conflict" -> "has reservations that cannot be applied";
+            default -> "is " + state;
+        };
+    }
+}

@@ -1,0 +1,76 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.signalling.ReservationReceipts;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds a reservation that this origin has lost, or its release, from the receipt that a neighbour has returned. */
+public record ReservationRebuilder(Coordinator coordinator) {
+    /** Returns why the reservation cannot be written yet, or null. */
+    public @Nullable String findObstacle(LocalAttempt local, CommitReceipt receipt, BooleanSupplier awaitsPrimary) {
+        if (coordinator.findOperation(createKey(local, local.attempt().getRequestId())) != null) {
+            return "its request is in progress";
+        }
+        ReservationRequest request = receipt.getReservation().getRequest();
+        String referencedId = RequestResolver.findReferencedId(request);
+        if (referencedId == null || (request.hasDiverseFrom() && !awaitsPrimary.getAsBoolean())) {
+            return null;
+        }
+        Reservation referenced = findReservation(local, referencedId);
+        return referenced == null || referenced.getPhase() == Reservation.Phase.UNDECIDED
+                ? "it refers to " + referencedId + ", which is not recovered"
+                : null;
+    }
+
+    /**
+     * Returns a record with the reservation as {@code COMMITTING} or {@code RELEASING}, so that the origin completes it on
+     * the whole path. The record is empty if the request ID has got another outcome since, which stands.
+     */
+    public LogRecord.Builder createRecord(LocalAttempt local, CommitReceipt receipt, Segment segment) {
+        Reservation reservation = findReservation(local, local.attempt().getRequestId());
+        if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+            List<Offer> offers = new ArrayList<>(List.of(receipt.getOffer()));
+            offers.addAll(segment.getDownstreamOffersList());
+            reservation = Offers.addPrices(
+                            ReservationReceipts.expand(receipt.getReservation(), local),
+                            local.attempt().getDomainsList(),
+                            offers)
+                    .build();
+        } else if (!reservation.getAttempt().equals(local.key())) {
+            coordinator
+                    .getContext()
+                    .environment()
+                    .logEvent(
+                            "request_id_reused",
+                            local.getReservationId(),
+                            "the recovered attempt " + local.getAttemptId() + " is charged beside the later outcome");
+            return LogRecord.newBuilder();
+        }
+        if (segment.hasReleasedAtS()) {
+            reservation = Completion.addCredits(reservation, segment)
+                    .setPhase(Reservation.Phase.RELEASING)
+                    .setReleasedAtS(segment.getReleasedAtS())
+                    .build();
+        }
+        return coordinator.getRelations().createRecord(reservation);
+    }
+
+    private @Nullable Reservation findReservation(LocalAttempt local, String requestId) {
+        return coordinator.getContext().log().findReservation(createKey(local, requestId));
+    }
+
+    private static ByteString createKey(LocalAttempt local, String requestId) {
+        return StoreKeys.createReservationKey(local.attempt().getCustomer(), requestId);
+    }
+}

@@ -1,0 +1,30 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.Signal;
+
+/** Carries border messages in signals, so that a session delivers both kinds in one order. */
+record BorderChannel(BrokerEnvironment environment) {
+    private static final Parser<BorderMessage> PARSER = DiscardUnknownFieldsParser.wrap(BorderMessage.parser());
+
+    /** Returns the empty message if {@code signal} is malformed. */
+    static BorderMessage decodeMessage(Signal signal) {
+        try {
+            return PARSER.parseFrom(signal.getBorderMessage());
+        } catch (InvalidProtocolBufferException e) {
+            return BorderMessage.getDefaultInstance();
+        }
+    }
+
+    void sendMessage(String neighbourId, BorderMessage.Builder message) {
+        environment.sendSignal(
+                neighbourId,
+                Signal.newBuilder()
+                        .setBorderMessage(message.build().toByteString())
+                        .build());
+    }
+}

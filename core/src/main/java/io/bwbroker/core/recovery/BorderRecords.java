@@ -1,0 +1,121 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.signalling.OfferSigner;
+import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a segment to a neighbour, and verifies what a neighbour shows. It is immutable, so any thread may use it. */
+record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) {
+    BorderRecords(String domainId, StateHeader header) {
+        this(domainId, new OfferSigner(header), new ReceiptSealer(header));
+    }
+
+    static boolean crossesBorder(Hold hold, String neighbourId) {
+        return hold.getUpstreamDomain().equals(neighbourId)
+                || hold.getDownstreamDomain().equals(neighbourId);
+    }
+
+    /** The result holds, in the clear, only what the signals of the attempt have carried across that border. */
+    BorderRecord createRecord(Segment segment, String neighbourId) {
+        Hold hold = segment.getHold();
+        BorderRecord.Builder record = BorderRecord.newBuilder()
+                .setAttempt(hold.getAttempt())
+                .addAllCommitReceipts(segment.getCommitReceiptsList())
+                .addAllReleaseReceipts(segment.getReleaseReceiptsList());
+        if (hold.getUpstreamDomain().equals(neighbourId)) {
+            record.addOffers(
+                    hold.getOffer().toBuilder().setMac(signer.computeMac(hold, segment.getDownstreamOffersList())));
+            if (segment.hasReleasedAtS() && !segment.getCreditPending()) {
+                record.addAllReleaseTimesS(Billing.listReleaseTimesS(segment));
+            }
+        }
+        return record.addAllOffers(segment.getDownstreamOffersList()).build();
+    }
+
+    /**
+     * Returns null unless this domain has signed the attempt. From upstream, which pays, the MAC of the vote suffices, as in
+     * {@code COMMIT}. Downstream is paid, so it must return the receipt of this domain's own commit.
+     */
+    @Nullable
+    VerifiedRecord verifyRecord(BorderRecord record, String neighbourId) {
+        LocalAttempt local = LocalAttempt.parse(record.getAttempt(), domainId);
+        if (local == null) {
+            return null;
+        }
+        List<Offer> offers = record.getOffersList();
+        List<ByteString> receipts = ReceiptSealer.limitSize(record.getCommitReceiptsList());
+        int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
+        if (neighbourId.equals(local.getUpstreamDomain()) && offers.size() == downstreamCount + 1) {
+            return verifyVote(local, record, receipts);
+        }
+        if (neighbourId.equals(local.getDownstreamDomain()) && offers.size() == downstreamCount) {
+            for (int i = 0; i < receipts.size(); i++) {
+                CommitReceipt receipt = sealer.decryptCommit(receipts.get(i));
+                if (receipt != null
+                        && sealer.isCommitReceipt(
+                                receipts.get(i), computeMac(local, receipt.getOffer(), offers), receipt)) {
+                    return addRelease(local, receipt, offers, receipts.subList(0, i + 1), record, true);
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable VerifiedRecord verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts) {
+        Offer offer = record.getOffers(0).toBuilder().clearMac().build();
+        List<Offer> downstreamOffers = record.getOffersList().subList(1, record.getOffersCount());
+        long mac = computeMac(local, offer, downstreamOffers);
+        if (mac != record.getOffers(0).getMac()) {
+            return null;
+        }
+        CommitReceipt receipt = CommitReceipt.newBuilder().setOffer(offer).build();
+        List<ByteString> commitReceipts = new ArrayList<>(receipts);
+        if (!local.isLast()) {
+            commitReceipts.add(sealer.sealCommit(mac, receipt));
+        }
+        return addRelease(local, receipt, downstreamOffers, commitReceipts, record, false);
+    }
+
+    /** A release frees capacity and refunds money, so it needs this domain's own receipt from either side. */
+    private VerifiedRecord addRelease(
+            LocalAttempt local,
+            CommitReceipt receipt,
+            List<Offer> downstreamOffers,
+            List<ByteString> commitReceipts,
+            BorderRecord record,
+            boolean fromDownstream) {
+        List<ByteString> releaseReceipts = ReceiptSealer.limitSize(record.getReleaseReceiptsList());
+        List<Long> timesS = new ArrayList<>();
+        for (ByteString sealed : releaseReceipts) {
+            List<Long> sealedTimesS = sealer.openRelease(local.key(), sealed);
+            if (sealedTimesS.size() > timesS.size()) {
+                timesS = new ArrayList<>(sealedTimesS);
+            }
+        }
+        // The downstream domains state their own times, as in RELEASED.
+        if (fromDownstream
+                && timesS.size() == 1
+                && record.getReleaseTimesSCount() == downstreamOffers.size()
+                && record.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)) {
+            timesS.addAll(record.getReleaseTimesSList());
+        }
+        return new VerifiedRecord(local, receipt, downstreamOffers, commitReceipts, timesS, releaseReceipts);
+    }
+
+    private long computeMac(LocalAttempt local, Offer offer, List<Offer> downstreamOffers) {
+        return signer.computeMac(
+                Hold.newBuilder().setAttempt(local.key()).setOffer(offer).build(), downstreamOffers);
+    }
+}

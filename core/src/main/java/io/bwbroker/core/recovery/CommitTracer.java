@@ -1,0 +1,115 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Trace;
+import java.util.function.Consumer;
+
+/**
+ * Finds out whether any downstream domain has committed an attempt that this domain may have lost. The next domain's
+ * hold does not show that: it forwards {@code COMMIT} before its own record is durable. A trace keeps no state, and is
+ * repeated with the signal that caused it.
+ */
+final class CommitTracer {
+    private static final int MAX_PENDING_PREFETCHES = 1024;
+
+    private final LeaderContext context;
+    private final BorderChannel channel;
+    private final BorderRecords records;
+    private final Participant participant;
+    private final Consumer<LocalAttempt> uncommittedListener;
+    private int pendingPrefetchCount;
+
+    /** {@code uncommittedListener} receives the attempts of this domain's traces that no downstream domain has committed. */
+    CommitTracer(
+            LeaderContext context,
+            BorderChannel channel,
+            BorderRecords records,
+            Participant participant,
+            Consumer<LocalAttempt> uncommittedListener) {
+        this.context = context;
+        this.channel = channel;
+        this.records = records;
+        this.participant = participant;
+        this.uncommittedListener = uncommittedListener;
+    }
+
+    /** This domain is not the last of the path. */
+    void startTrace(LocalAttempt local) {
+        Trace.Builder trace = Trace.newBuilder().setAttempt(local.key()).setInitiatorIndex(local.index());
+        channel.sendMessage(
+                local.getDownstreamDomain(), BorderMessage.newBuilder().setTrace(trace));
+    }
+
+    void onTrace(String neighbourId, Trace trace) {
+        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), context.domainId());
+        if (local == null || !neighbourId.equals(local.getUpstreamDomain())) {
+            return;
+        }
+        ByteString key = Table.SEGMENT.createKey(local.key());
+        if (context.store().isResident(key)) {
+            answerTrace(local, trace);
+        } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
+            pendingPrefetchCount++;
+            context.prefetch(key, () -> {
+                pendingPrefetchCount--;
+                answerTrace(local, trace);
+            });
+        }
+    }
+
+    void onUncommitted(String neighbourId, Trace trace) {
+        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), context.domainId());
+        if (local == null || !neighbourId.equals(local.getDownstreamDomain())) {
+            return;
+        }
+        if (trace.getInitiatorIndex() == local.index()) {
+            uncommittedListener.accept(local);
+        } else if (!local.isOrigin()) {
+            sendUncommitted(local, trace);
+        }
+    }
+
+    /** Tells the upstream neighbour of this domain's commit. Returns false if there is none. */
+    boolean reportCommit(LocalAttempt local) {
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null || !segment.hasHold()) {
+            return false;
+        }
+        if (!local.isOrigin()) {
+            String upstream = local.getUpstreamDomain();
+            channel.sendMessage(
+                    upstream, BorderMessage.newBuilder().setTraceCommitted(records.createRecord(segment, upstream)));
+        }
+        return true;
+    }
+
+    private void answerTrace(LocalAttempt local, Trace trace) {
+        if (reportCommit(local)) {
+            return;
+        }
+        if (local.isLast()
+                || participant.hasUnansweredHold(local)
+                || context.log().findSegment(local.key()) != null) {
+            // The barrier keeps a deposed leader from answering for its successor.
+            context.log().getOpenEntry().afterCommit(() -> {
+                if (!reportCommit(local)) {
+                    sendUncommitted(local, trace);
+                }
+            });
+        } else {
+            channel.sendMessage(
+                    local.getDownstreamDomain(), BorderMessage.newBuilder().setTrace(trace));
+        }
+    }
+
+    private void sendUncommitted(LocalAttempt local, Trace trace) {
+        channel.sendMessage(
+                local.getUpstreamDomain(), BorderMessage.newBuilder().setTraceUncommitted(trace));
+    }
+}

@@ -1,0 +1,164 @@
+package io.bwbroker.core.recovery;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.origin.ReservationRebuilder;
+import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.AdoptionRecord;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Segment;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the commit and the release of a verified record, as far as this domain lacks them and has room. */
+record RecordAdopter(LeaderContext context, Participant participant, ReservationRebuilder reservations) {
+    /**
+     * Returns whether {@code record} shows a signal that follows a committed record of this domain, which is gone. A vote
+     * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
+     */
+    boolean provesLoss(VerifiedRecord record, String neighbourId) {
+        LocalAttempt local = record.local();
+        Segment segment = context.log().findSegment(local.key());
+        if (segment == null ? participant.findHold(local) == null : !segment.hasHold()) {
+            return segment == null;
+        }
+        boolean released = segment != null && segment.hasReleasedAtS();
+        if (local.isOrigin()) {
+            return record.isReleased() && !released;
+        }
+        boolean credited = segment != null && released && !segment.getCreditPending();
+        return neighbourId.equals(local.getUpstreamDomain()) && record.isCredited() && !credited;
+    }
+
+    /**
+     * Returns what prevents the adoption for now, or null if nothing remains to be done.
+     *
+     * @param awaitsPrimary whether a backup waits for the reservation that it is diverse from
+     */
+    @Nullable
+    String adoptRecord(VerifiedRecord record, BooleanSupplier awaitsPrimary) {
+        LocalAttempt local = record.local();
+        Segment existing = context.log().findSegment(local.key());
+        if (existing != null && !isReleaseMissing(existing, record)) {
+            return null;
+        }
+        String obstacle = local.isOrigin() ? reservations.findObstacle(local, record.receipt(), awaitsPrimary) : null;
+        AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
+        if (obstacle == null && existing == null) {
+            obstacle = addCommit(adoption, record);
+        }
+        if (obstacle != null) {
+            return obstacle;
+        }
+        Segment segment = existing != null
+                ? existing
+                : Segment.newBuilder()
+                        .setHold(adoption.getHold())
+                        .addAllDownstreamOffers(record.downstreamOffers())
+                        .addAllCommitReceipts(record.commitReceipts())
+                        .build();
+        if (record.isReleased()) {
+            ReleaseRecord release = createRelease(segment, record);
+            if (segment.hasReleasedAtS()) {
+                adoption.setCredit(release);
+            } else {
+                adoption.setRelease(release);
+            }
+            segment = release.getSegment();
+        }
+        LogRecord.Builder logRecord =
+                local.isOrigin() ? reservations.createRecord(local, record.receipt(), segment) : LogRecord.newBuilder();
+        participant.forgetAttempt(local);
+        context.log().append(logRecord.setAdoption(adoption)).markAwaited();
+        return null;
+    }
+
+    /** A segment without a hold is a tombstone, which stands: this domain has aborted the attempt. */
+    private static boolean isReleaseMissing(Segment segment, VerifiedRecord record) {
+        return segment.hasHold()
+                && (segment.hasReleasedAtS() ? segment.getCreditPending() && record.isCredited() : record.isReleased());
+    }
+
+    private @Nullable String addCommit(AdoptionRecord.Builder adoption, VerifiedRecord record) {
+        LocalAttempt local = record.local();
+        Hold hold = participant.findHold(local);
+        if (hold != null) {
+            // The lost state may have placed the hold again, under other terms.
+            hold = hold.toBuilder().setOffer(record.receipt().getOffer()).build();
+            adoption.setReplacesHold(true);
+        } else {
+            Allocation.Builder allocation = local.createAllocation();
+            String obstacle = collectOwnLinks(local, allocation);
+            if (obstacle == null && !record.isReleased()) {
+                obstacle = findFullLink(allocation.build());
+            }
+            if (obstacle != null) {
+                return obstacle;
+            }
+            hold = context.createHold(
+                    local, allocation.build(), record.receipt().getOffer());
+        }
+        adoption.setHold(hold)
+                .setCommit(CommitRecord.newBuilder()
+                        .setHoldSeq(hold.getDecision().getSeq())
+                        .addAllDownstreamOffers(record.downstreamOffers())
+                        .addAllReceipts(record.commitReceipts())
+                        .setTimeMs(context.getTimeMs()));
+        return null;
+    }
+
+    private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
+        Attempt attempt = local.attempt();
+        Topology topology = context.getConfig().getTopology();
+        for (String linkId : List.of(
+                local.isOrigin() ? attempt.getSource() : attempt.getLinks(local.index() - 1),
+                local.isLast() ? attempt.getDestination() : attempt.getLinks(local.index()))) {
+            if (context.state().getLinks().getCalendars().containsKey(linkId)) {
+                allocation.addLinks(linkId);
+            } else if (topology.findLinkOwner(linkId) == null) {
+                return "the directory has no link or site " + linkId;
+            }
+        }
+        return null;
+    }
+
+    /** The past may exceed a capacity that was lowered since. */
+    private @Nullable String findFullLink(Allocation allocation) {
+        long startS = Math.max(allocation.getStartS(), context.clockGuard().getPastEndS());
+        for (String linkId : allocation.getLinksList()) {
+            LinkCalendar calendar = context.state().getLinks().getCalendar(linkId);
+            if (startS < allocation.getEndS()
+                    && calendar.getFreeMbps(startS, allocation.getEndS()) < allocation.getMbps()) {
+                return "mbps=" + allocation.getMbps() + " does not fit on " + linkId;
+            }
+        }
+        return null;
+    }
+
+    private ReleaseRecord createRelease(Segment segment, VerifiedRecord record) {
+        List<Long> timesS = record.releaseTimesS();
+        Segment released = segment.toBuilder()
+                .setReleasedAtS(timesS.getFirst())
+                .setCreditPending(!record.isCredited())
+                .addAllDownstreamReleasedAtS(
+                        timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
+                .clearReleaseReceipts()
+                .addAllReleaseReceipts(record.releaseReceipts())
+                .build();
+        ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setSegment(released);
+        if (record.isCredited()) {
+            release.setCredit(Billing.createCredit(
+                    context.state().getHeader().getCreditCount() + 1, released, context.getTimeMs()));
+        }
+        return release.build();
+    }
+}

@@ -1,0 +1,333 @@
+package io.bwbroker.core.recovery;
+
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.core.Reply;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.origin.Coordinator;
+import io.bwbroker.core.origin.ReservationRebuilder;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SignalFilter;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.WitnessTable;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.Evidence;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.RecoveryChange;
+import io.bwbroker.proto.RecoveryState;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Signal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a leader from acting on a state that has lost committed records. It exchanges evidence with the neighbours,
+ * suspends the domain when one returns its own signature on an attempt that it does not know, and decides which calls and
+ * signals may pass meanwhile. See docs/recovery.md.
+ */
+public final class RollbackGuard implements SignalFilter {
+
+    /** How long after a neighbour's first inquiry an origin without evidence of a loss traces, before it presumes aborts. */
+    private static final long PRECAUTIONARY_TRACE_PERIOD_MS = 3000;
+
+    private final LeaderContext context;
+    private final Coordinator coordinator;
+    private final Participant participant;
+    private final Runnable rollbackListener;
+    private final BorderChannel channel;
+    private final BorderRecords records;
+    private final RecordAdopter adopter;
+    private final WitnessWait witnessWait;
+    private final DomainRecovery recovery;
+    private final ScanResponder scanResponder;
+    private final CommitTracer tracer;
+    private final Map<String, Long> firstInquiryTimesMs = new HashMap<>();
+
+    private List<Object> announcedProgress;
+
+    /** {@code rollbackListener} must replace all handlers of this leadership, this one included. */
+    public RollbackGuard(LeaderContext context, Runnable rollbackListener) {
+        this.context = context;
+        this.rollbackListener = rollbackListener;
+        dropOwnHoldsIfSuspended(context);
+        coordinator = new Coordinator(context, this);
+        participant = coordinator.getParticipant();
+        channel = new BorderChannel(context.environment());
+        records = new BorderRecords(context.domainId(), context.state().getHeader());
+        adopter = new RecordAdopter(context, participant, new ReservationRebuilder(coordinator));
+        witnessWait = new WitnessWait(context);
+        recovery = new DomainRecovery(context, channel, records, adopter, this::onRecoveryProgress);
+        scanResponder =
+                new ScanResponder(context, channel, records, () -> witnessWait.isWaiting() ? 0 : recovery.getDepth());
+        tracer = new CommitTracer(context, channel, records, participant, this::onUncommittedAttempt);
+        announcedProgress = describeProgress();
+    }
+
+    /** Returns the record that makes the state of a backup recover before it admits anything. */
+    public static LogRecord.Builder createRestoreRecord(boolean awaitsOperator) {
+        return LogRecord.newBuilder()
+                .setRecoveryChange(RecoveryChange.newBuilder()
+                        .setState(RecoveryState.newBuilder().setSuspended(true).setAwaitsOperator(awaitsOperator)));
+    }
+
+    public Coordinator getCoordinator() {
+        return coordinator;
+    }
+
+    /** {@code witnessTimeoutMs} is 0 if the state cannot have been rolled back unnoticed. */
+    public void start(long witnessTimeoutMs) {
+        if (witnessTimeoutMs > 0 && !recovery.isRecovering()) {
+            witnessWait.start(recovery.getNeighbours(), witnessTimeoutMs);
+        }
+        witnessWait.runAfterWait(this::resumeReservations);
+    }
+
+    public boolean isWaitingForWitnesses() {
+        return witnessWait.isWaiting();
+    }
+
+    public void runAfterWitnesses(Runnable task) {
+        witnessWait.runAfterWait(task);
+    }
+
+    /** @throws InvalidInputException while the domain may lack the reservation that a customer asks about */
+    public void checkRecovered() {
+        if (recovery.isRecovering()) {
+            throw createSuspensionError();
+        }
+    }
+
+    /** @throws InvalidInputException while the domain is suspended */
+    public void checkAdmitting() {
+        if (recovery.isSuspended()) {
+            throw createSuspensionError();
+        }
+    }
+
+    /** As {@link #checkAdmitting}, but the retry of a decided request passes once the domain has recovered. */
+    public void checkRequest(String customer, String requestId) {
+        if (recovery.isSuspended()) {
+            checkRecovered();
+            Reservation reservation =
+                    context.log().findReservation(StoreKeys.createReservationKey(customer, requestId));
+            if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+                throw createSuspensionError();
+            }
+        }
+    }
+
+    public RecoveryReport createReport() {
+        return recovery.createReport();
+    }
+
+    /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
+    public void resumeAdmission(String actor, boolean force) {
+        recovery.resume(actor, force);
+    }
+
+    /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
+    public void sendEvidence(String neighbourId) {
+        Evidence.Builder evidence = Evidence.newBuilder().setIncomplete(recovery.isRecovering());
+        for (Segment segment : context.state().getWitnesses().listSegments(neighbourId)) {
+            evidence.addRecords(records.createRecord(segment, neighbourId));
+        }
+        channel.sendMessage(neighbourId, BorderMessage.newBuilder().setEvidence(evidence));
+    }
+
+    public void onBorderMessage(String neighbourId, Signal signal) {
+        BorderMessage message = BorderChannel.decodeMessage(signal);
+        switch (message.getKindCase()) {
+            case EVIDENCE -> onEvidence(neighbourId, message.getEvidence());
+            case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
+            case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
+            case TRACE -> tracer.onTrace(neighbourId, message.getTrace());
+            case TRACE_UNCOMMITTED -> tracer.onUncommitted(neighbourId, message.getTraceUncommitted());
+            case TRACE_COMMITTED -> onCommittedAttempt(neighbourId, message.getTraceCommitted());
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    @Override
+    public boolean interceptSignal(LocalAttempt local, Signal signal, boolean active) {
+        return switch (signal.getType()) {
+            case HOLD, PROBE, QUOTE -> interceptAdmission(local, signal);
+            case COMMIT -> !active && interceptCommit(local, signal);
+            case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local, signal);
+            case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local, signal);
+            // The scan may bring the time at which the lost state has released.
+            case RELEASE -> recovery.awaitsFirstScan(local.getUpstreamDomain());
+            default -> false;
+        };
+    }
+
+    /** A transit hold need not wait: each of its two borders brings its evidence before the signal that leads to a vote. */
+    private boolean interceptAdmission(LocalAttempt local, Signal signal) {
+        if (recovery.isSuspended()) {
+            Signal answer = Signal.newBuilder()
+                    .setType(Signal.Type.UNREACHABLE)
+                    .setAttempt(local.key())
+                    .setRefusal(local.createRefusal(Refusal.Reason.UNREACHABLE, describeSuspension()))
+                    .build();
+            context.environment().sendSignal(local.getUpstreamDomain(), answer);
+            return true;
+        }
+        return local.isLast() && delayUntilWitnesses(local.getUpstreamDomain(), signal);
+    }
+
+    /** A vote leaves a hold or a segment, so a {@code COMMIT} without either is evidence too. */
+    private boolean interceptCommit(LocalAttempt local, Signal signal) {
+        if (context.log().findSegment(local.key()) != null) {
+            return false;
+        }
+        BorderRecord record = BorderRecord.newBuilder()
+                .setAttempt(local.key())
+                .addAllOffers(signal.getOffersList())
+                .build();
+        examineRecord(local.getUpstreamDomain(), records.verifyRecord(record, local.getUpstreamDomain()));
+        return true;
+    }
+
+    /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
+    private boolean interceptPresumption(LocalAttempt local, Signal signal) {
+        if (context.log().findSegment(local.key()) != null) {
+            return false;
+        }
+        if (delayUntilWitnesses(local.isOrigin() ? local.getDownstreamDomain() : local.getUpstreamDomain(), signal)) {
+            return true;
+        }
+        if (needsTrace(local) || (local.isOrigin() && isEarlyInquiry(local.getDownstreamDomain()))) {
+            tracer.startTrace(local);
+            return true;
+        }
+        return false;
+    }
+
+    /** The only evidence of a rollback may lie beyond the neighbour. A domain that is down must not keep the hold for long. */
+    private boolean isEarlyInquiry(String neighbourId) {
+        long nowMs = context.getNowMs();
+        return nowMs - firstInquiryTimesMs.computeIfAbsent(neighbourId, _ -> nowMs) < PRECAUTIONARY_TRACE_PERIOD_MS;
+    }
+
+    /** An attempt of a later term shows that this leader is deposed, or that its domain has lost that term. */
+    private boolean needsTrace(LocalAttempt local) {
+        return recovery.isPending(local.getDownstreamDomain())
+                || (local.isOrigin() && local.attempt().getTerm() > context.term());
+    }
+
+    private void onUncommittedAttempt(LocalAttempt local) {
+        if (local.isOrigin()) {
+            context.log().getOpenEntry().afterCommit(() -> participant.abortUnknownAttempt(local));
+        } else if (needsTrace(local) && participant.findHold(local) == null && local.isCanonical()) {
+
+            participant.answerRecover(local);
+        }
+    }
+
+    /** The receipt shows that this domain has committed its hold once, and that a failover has lost the record. */
+    private void onCommittedAttempt(String neighbourId, BorderRecord borderRecord) {
+        VerifiedRecord record = records.verifyRecord(borderRecord, neighbourId);
+        if (record == null || !neighbourId.equals(record.local().getDownstreamDomain())) {
+            return;
+        }
+        if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
+            examineRecord(neighbourId, record);
+        } else {
+            adopter.adoptRecord(record, () -> false);
+            tracer.reportCommit(record.local());
+        }
+    }
+
+    private boolean delayUntilWitnesses(String senderId, Signal signal) {
+        if (witnessWait.isWaiting()) {
+            witnessWait.runAfterWait(() -> participant.onSignal(senderId, signal));
+        }
+        return witnessWait.isWaiting();
+    }
+
+    private void onEvidence(String neighbourId, Evidence evidence) {
+        for (int i = 0; i < Math.min(evidence.getRecordsCount(), WitnessTable.SLOT_COUNT); i++) {
+            if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
+                return;
+            }
+        }
+        if (!evidence.getIncomplete()) {
+            witnessWait.markHeard(neighbourId);
+        }
+    }
+
+    /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */
+    private boolean examineRecord(String neighbourId, @Nullable VerifiedRecord record) {
+        if (record == null || recovery.isPending(neighbourId) || !adopter.provesLoss(record, neighbourId)) {
+            return false;
+        }
+        // A neighbour could otherwise suspend the domain again and again with votes that an earlier loss has left it.
+        long suspendedUntilMs = context.state().getHeader().getSuspendedUntilMs();
+        if (record.getTimeMs() < suspendedUntilMs && suspendedUntilMs <= context.getTimeMs()) {
+            recovery.rescanNeighbour(neighbourId);
+            return false;
+        }
+        context.environment()
+                .logEvent(
+                        "rollback_detected",
+                        record.local().getReservationId(),
+                        neighbourId + " has this domain's signature on a lost record of the attempt "
+                                + record.local().getAttemptId());
+        participant.dropUnansweredHolds();
+        recovery.suspend();
+        rollbackListener.run();
+        return true;
+    }
+
+    /** Adopted records may show a neighbour that it was rolled back too. */
+    private void onRecoveryProgress() {
+        List<Object> progress = describeProgress();
+        if (!progress.equals(announcedProgress)) {
+            announcedProgress = progress;
+            recovery.getNeighbours().forEach(this::sendEvidence);
+            witnessWait.runAfterWait(this::resumeReservations);
+        }
+    }
+
+    private List<Object> describeProgress() {
+        return List.of(
+                context.state().getHeader().getRecoveredCount(), recovery.isRecovering(), recovery.isSuspended());
+    }
+
+    private void resumeReservations() {
+        if (!recovery.isRecovering()) {
+            coordinator.resumeOpenReservations(!recovery.isSuspended());
+        }
+    }
+
+    private InvalidInputException createSuspensionError() {
+        return new InvalidInputException(Reply.Kind.UNAVAILABLE, "", describeSuspension());
+    }
+
+    private String describeSuspension() {
+        return context.domainId() + " admits nothing until it has recovered lost data (suspended-after-restore)";
+    }
+
+    /**
+     * The lost state may have aborted them and sold their capacity again, or decided another attempt of their request. A
+     * trace settles the downstream holds, and an attempt that was committed returns with the scan.
+     */
+    private static void dropOwnHoldsIfSuspended(LeaderContext context) {
+        RecoveryState state = context.state().findRecoveryState();
+        if (state != null && state.getSuspended()) {
+            for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
+                if (hold.getUpstreamDomain().isEmpty()) {
+                    context.log()
+                            .append(LogRecord.newBuilder()
+                                    .setAbortHold(hold.getDecision().getSeq()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Offer;
+import java.util.List;
+
+/**
+ * A neighbour's record of an attempt, reduced to what this domain's own key vouches for.
+ *
+ * @param commitReceipts those of the upstream domains and, unless this domain is the last, its own
+ * @param releaseTimesS from this domain on; empty without a release, and only its own while the credit is pending
+ */
+record VerifiedRecord(
+        LocalAttempt local,
+        CommitReceipt receipt,
+        List<Offer> downstreamOffers,
+        List<ByteString> commitReceipts,
+        List<Long> releaseTimesS,
+        List<ByteString> releaseReceipts) {
+    boolean isReleased() {
+        return !releaseTimesS.isEmpty();
+    }
+
+    /** Returns when the release or else the attempt began. This domain's clock has bounded both. */
+    long getTimeMs() {
+        return isReleased()
+                ? releaseTimesS.getFirst() * 1000 + 999
+                : local.attempt().getArrivalMs();
+    }
+
+    boolean isCredited() {
+        return releaseTimesS.size() > downstreamOffers.size();
+    }
+}

@@ -1,0 +1,59 @@
+package io.bwbroker.core.recovery;
+
+import io.bwbroker.core.state.LeaderContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The start of a leadership, until every neighbour has sent its evidence or a timeout has passed. It delays the work that
+ * could conflict with a lost reservation of any border: customers' calls, and holds on access links.
+ */
+final class WitnessWait {
+    private static final int MAX_DELAYED_TASK_COUNT = 16_384;
+
+    private final LeaderContext context;
+    private final Set<String> unheardNeighbours = new HashSet<>();
+    private final List<Runnable> delayedTasks = new ArrayList<>();
+
+    WitnessWait(LeaderContext context) {
+        this.context = context;
+    }
+
+    void start(Set<String> neighbourIds, long timeoutMs) {
+        unheardNeighbours.addAll(neighbourIds);
+        context.scheduler().schedule(timeoutMs, () -> {
+            if (isWaiting()) {
+                context.environment()
+                        .logEvent("witness_unheard", "", "serving without evidence from " + unheardNeighbours);
+                unheardNeighbours.clear();
+                runDelayedTasks();
+            }
+        });
+    }
+
+    boolean isWaiting() {
+        return !unheardNeighbours.isEmpty();
+    }
+
+    /** Drops {@code task} if too many wait. A signal is repeated, and a call times out. */
+    void runAfterWait(Runnable task) {
+        if (!isWaiting()) {
+            task.run();
+        } else if (delayedTasks.size() < MAX_DELAYED_TASK_COUNT) {
+            delayedTasks.add(task);
+        }
+    }
+
+    void markHeard(String neighbourId) {
+        if (unheardNeighbours.remove(neighbourId) && !isWaiting()) {
+            runDelayedTasks();
+        }
+    }
+
+    private void runDelayedTasks() {
+        delayedTasks.forEach(context.scheduler()::enqueue);
+        delayedTasks.clear();
+    }
+}

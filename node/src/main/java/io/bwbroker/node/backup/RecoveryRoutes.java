@@ -1,0 +1,58 @@
+package io.bwbroker.node.backup;
+
+import static io.bwbroker.node.api.Route.Access.OPERATOR;
+
+import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.node.api.ApiContext;
+import io.bwbroker.node.api.Call;
+import io.bwbroker.node.api.Route;
+import io.bwbroker.node.api.RouteTable;
+import io.bwbroker.node.api.http.Response;
+import io.bwbroker.node.api.json.Field;
+import io.bwbroker.node.api.json.Json;
+import io.bwbroker.node.api.json.JsonBody;
+import java.util.List;
+import java.util.Locale;
+
+/** The operator calls that show the recovery from a restore or a rollback, and end the suspension. */
+public record RecoveryRoutes(ApiContext context) {
+    private static final Field<Boolean> FORCE = Field.ofBoolean("force");
+
+    public void addTo(RouteTable routes) {
+        routes.add(new Route("GET", "/v1/domain/recovery", OPERATOR, this::getRecovery));
+        routes.add(new Route("POST", "/v1/domain/resume", OPERATOR, this::resumeAdmission));
+    }
+
+    private void getRecovery(Call call) {
+        call.<RecoveryReport>callBroker(context.broker()::getRecovery, report -> call.respond(createResponse(report)));
+    }
+
+    private void resumeAdmission(Call call) {
+        boolean force = JsonBody.parse(call.getBody(), FORCE).getOrDefault(FORCE, false);
+        call.<RecoveryReport>callBroker(
+                callback ->
+                        context.broker().resumeAdmission(call.getCredential().getId(), force, callback),
+                report -> call.respond(createResponse(report)));
+    }
+
+    private static Response createResponse(RecoveryReport report) {
+        return Response.createJson(200, json -> {
+            json.writeStringField("state", formatName(report.state()));
+            json.writeNumberField("recovered_count", report.recoveredCount());
+            Json.writeObjects(
+                    json, "neighbours", List.copyOf(report.neighbours().entrySet()), (_, neighbour) -> {
+                        json.writeStringField("domain", neighbour.getKey());
+                        json.writeStringField("state", formatName(neighbour.getValue()));
+                    });
+            Json.writeObjects(json, "conflicts", report.conflicts(), (_, conflict) -> {
+                json.writeStringField("reservation_id", conflict.reservationId());
+                json.writeStringField("neighbour", conflict.neighbour());
+                json.writeStringField("detail", conflict.detail());
+            });
+        });
+    }
+
+    private static String formatName(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,178 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.bwbroker.core.DomainView;
+import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.core.Reply;
+import io.bwbroker.core.ledger.History;
+import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.federation.CommittedLog.Write;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.Observer;
+import io.bwbroker.simulation.federation.SimulatedDomain;
+import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Checks the promises in a federation whose domains lose committed data. {@link FederationModel} cannot follow such a run,
+ * because it requires them of every committed state. This class requires them of the clients' replies, and of the state
+ * once every domain has recovered.
+ */
+public final class RecoveryChecker implements Observer {
+    private final Federation federation;
+    /** The most advanced confirmed reservation that any reply has shown, by reservation ID. */
+    private final Map<String, Reservation> confirmations = new HashMap<>();
+
+    public RecoveryChecker(Federation federation) {
+        this.federation = federation;
+    }
+
+    @Override
+    public void onStepFinished(SimulatedNode node) {
+        for (DomainView.LinkLoad link : node.getBroker().getLocalView().listLinks()) {
+            verify(link.peakTotalMbps() <= link.capacityMbps(), "%s has overbooked %s", node, link);
+        }
+    }
+
+    public Call<Reservation> reserve(String originId, String requestId, ReservationRequest request) {
+        return callForReservation(
+                originId,
+                requestId,
+                (node, callback) -> node.getBroker().reserve(CheckedClient.CUSTOMER, requestId, request, callback));
+    }
+
+    public Call<Reservation> release(String originId, String requestId) {
+        return callForReservation(
+                originId,
+                requestId,
+                (node, callback) -> node.getBroker().release(CheckedClient.CUSTOMER, requestId, callback));
+    }
+
+    public Call<RecoveryReport> getRecovery(String domainId) {
+        return callLeader(domainId, (node, callback) -> node.getBroker().getRecovery(callback));
+    }
+
+    public Call<RecoveryReport> resume(String domainId, boolean force) {
+        return callLeader(domainId, (node, callback) -> node.getBroker().resumeAdmission("operator", force, callback));
+    }
+
+    /** The call stays unanswered if the domain has no leader. */
+    public <T> Call<T> callLeader(String domainId, BiConsumer<SimulatedNode, Consumer<Reply<T>>> invocation) {
+        List<SimulatedNode> leaders = federation.getDomain(domainId).listLeaders();
+        Call<T> call = new Call<>(leaders.isEmpty() ? null : leaders.getLast());
+        if (call.node != null) {
+            call.node.execute(() -> invocation.accept(call.node, reply -> {
+                call.reply = reply;
+                call.replyTimeUs = federation.getScheduler().getTimeUs();
+            }));
+        }
+        return call;
+    }
+
+    /** Requires that nothing is in flight, that every confirmation is kept on its whole path, and that nothing else is. */
+    public void checkPromises() {
+        FederationModel model = new FederationModel(federation.getSpec().listDomainIds());
+        List<String> chargedIds = new ArrayList<>();
+        for (SimulatedDomain domain : federation.listDomains()) {
+            DomainView view = domain.getLeader().getBroker().getLocalView();
+            Call<RecoveryReport> recovery = getRecovery(domain.getId());
+            federation.getScheduler().runForMs(1_000);
+            verify(!view.getCounts().hasRecovery(), "%s is in %s", domain.getId(), recovery.getReply());
+            verify(view.listHolds().isEmpty(), "%s has leaked the holds %s", domain.getId(), view.listHolds());
+            verify(view.getOpenReservationCount() == 0, "%s has unfinished reservations", domain.getId());
+
+            loadRows(domain.getLeader().getDiskStore(), model.getDomain(domain.getId()));
+            new History(domain.getLeader().getDiskStore())
+                    .scanCharges(0, charge -> chargedIds.add(charge.getReservationId()));
+        }
+        Map<String, Reservation> reservations = new HashMap<>();
+        model.getDomains().forEach(domain -> reservations.putAll(domain.getReservations()));
+        for (String id : chargedIds) {
+            Reservation reservation = reservations.get(id);
+            verify(
+                    reservation != null && Outcomes.isConfirmed(reservation),
+                    "%s is charged, but is %s",
+                    id,
+                    reservation);
+            LedgerChecker.checkOutcome(model, id.substring(0, id.indexOf('/')), reservation);
+        }
+        confirmations.forEach((id, confirmed) -> {
+            verify(chargedIds.contains(id), "the confirmed %s is lost", id);
+            checkSuccessor(confirmed, reservations.get(id));
+        });
+        new CheckedFederation(federation, model, null).checkReplicasAgree();
+    }
+
+    private Call<Reservation> callForReservation(
+            String originId, String requestId, BiConsumer<SimulatedNode, Consumer<Reply<Reservation>>> invocation) {
+        String id = CheckedClient.getReservationId(originId, requestId);
+        Reservation earlier = confirmations.get(id);
+        return callLeader(
+                originId,
+                (node, callback) -> invocation.accept(node, reply -> {
+                    federation.trace(
+                            "%s answers %s: %s", node, id, reply.toString().replaceAll("\\s+", " "));
+                    if (reply instanceof Reply.Success<Reservation>(Reservation reservation)) {
+                        if (earlier != null) {
+                            checkSuccessor(
+                                    earlier.toBuilder()
+                                            .setPhase(Phase.CONFIRMED)
+                                            .build(),
+                                    reservation);
+                        }
+                        if (reservation.getPhase() == Phase.CONFIRMED || reservation.getPhase() == Phase.RELEASED) {
+                            confirmations.merge(
+                                    id, reservation, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+                        }
+                    }
+                    callback.accept(reply);
+                }));
+    }
+
+    /** No neighbour keeps the refusals that the origin routed around. */
+    private static void checkSuccessor(Reservation earlier, Reservation later) {
+        Outcomes.checkSuccessor(
+                earlier.toBuilder().clearEarlierRefusals().build(),
+                later.toBuilder().clearEarlierRefusals().build());
+        verify(
+                earlier.getPhase() != Phase.RELEASED
+                        || (earlier.getHopsList().equals(later.getHopsList())
+                                && earlier.getReleasedAtS() == later.getReleasedAtS()),
+                "the release of %s has become %s",
+                earlier,
+                later);
+    }
+
+    private void loadRows(KeyValueStore store, DomainModel model) {
+        loadTable(store, Table.CONFIG, DomainConfig.parser(), model);
+        loadTable(store, Table.ALLOCATION, Allocation.parser(), model);
+        loadTable(store, Table.CHARGE, LedgerEntry.parser(), model);
+        loadTable(store, Table.CREDIT, LedgerEntry.parser(), model);
+        loadTable(store, Table.RESERVATION, Reservation.parser(), model);
+    }
+
+    /** The model needs only the table of a key, and that keys differ. */
+    private static void loadTable(
+            KeyValueStore store, Table table, Parser<? extends MessageLite> parser, DomainModel model) {
+        List<MessageLite> rows = new ArrayList<>();
+        store.scan(table.getFirstKey(), table.getEndKey(), parser, rows::add);
+        for (int i = 0; i < rows.size(); i++) {
+            model.apply(new Write(table.createKey(i), rows.get(i)), 0);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.bwbroker.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.check.RecoveryChecker;
+import io.bwbroker.simulation.federation.AbstractGroup;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.Conditions;
+import io.bwbroker.simulation.federation.Federation;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
+import io.bwbroker.simulation.federation.Scheduler;
+import io.bwbroker.simulation.federation.SimulatedDomain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One domain after another loses its state under load, by a restore or a silent rollback, while leaders crash. */
+class RandomRollbackTest {
+    private record Request(String originId, String id, ReservationRequest parameters) {}
+
+    @Test
+    void keepsPromisesAcrossRestoresAndRollbacks() {
+        long firstSeed = Long.getLong("simulation.firstSeed", 0);
+        Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 300))
+                .parallel()
+                .map(seed -> {
+                    try {
+                        return new Run(seed).run();
+                    } catch (RuntimeException | AssertionError e) {
+                        failures.put(seed, e);
+                        return 0;
+                    }
+                })
+                .sum();
+        System.out.println("recoveredCount=" + recoveredCount);
+        failures.forEach((seed, failure) -> System.out.printf(
+                "-Dsimulation.firstSeed=%d: %.400s%n", seed, failure.toString().replaceAll("\\s+", " ")));
+        assertThat(failures.keySet()).isEmpty();
+        assertThat(recoveredCount).isPositive();
+    }
+
+    private static final class Run {
+        private final Random random;
+        private final Federation federation;
+        private final Scheduler scheduler;
+        private final RecoveryChecker checker;
+        private final List<Request> requests = new ArrayList<>();
+
+        Run(long seed) {
+            random = new Random(new SplittableRandom(~seed).nextLong());
+            federation = new Federation(seed, RandomTopology.generate(random), BrokerOptions.DEFAULT, false);
+            scheduler = federation.getScheduler();
+            checker = new RecoveryChecker(federation);
+        }
+
+        /** Returns the number of records that the domains have recovered. */
+        long run() {
+            // No signal outlives its session by seconds, as none does on a real connection.
+            Conditions conditions = new Conditions(
+                    scheduler.drawDurationUs(200, 15_000),
+                    scheduler.drawDurationUs(1_000, 40_000),
+                    scheduler.drawElement(List.of(0.0, 0.5)),
+                    scheduler.drawElement(List.of(0.0, 0.02)),
+                    scheduler.drawElement(List.of(0.0, 0.02)),
+                    0,
+                    scheduler.drawElement(List.of(0.0, 0.1)));
+            federation.start(conditions, checker, AbstractGroup::new, Set.of());
+            for (int round = random.nextInt(1, 4); round > 0; round--) {
+                loseState(scheduler.drawElement(federation.listDomains()));
+                checker.checkPromises();
+            }
+            requests.forEach(this::sendRequest);
+            scheduler.runForMs(15_000);
+            checker.checkPromises();
+            return federation.listDomains().stream()
+                    .mapToLong(domain -> domain.getLeader()
+                            .getBroker()
+                            .getLocalView()
+                            .getCounts()
+                            .getRecoveredCount())
+                    .sum();
+        }
+
+        private void loseState(SimulatedDomain domain) {
+            AbstractGroup group = (AbstractGroup) domain.getGroup();
+            runBursts(random.nextInt(1, 4));
+            Snapshot snapshot = group.createSnapshot();
+            runBursts(random.nextInt(1, 5));
+            IntStream.range(0, domain.getNodeCount()).forEach(domain::crash);
+            scheduler.runForMs(random.nextInt(1_000, 6_000));
+            boolean restored = random.nextBoolean();
+            federation.trace("%s returns to %s, restored=%s", domain.getId(), snapshot, restored);
+            if (restored) {
+                group.restore(snapshot, false);
+            } else {
+                group.rollBack(snapshot);
+            }
+            IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
+            runBursts(random.nextInt(1, 6));
+            scheduler.runForMs(25_000);
+        }
+
+        /** Ends while calls are in flight. */
+        private void runBursts(int burstCount) {
+            for (int i = 0; i < burstCount; i++) {
+                scheduler.runForMs(scheduler.drawDurationUs(1_000, 1_500_000) / 1000);
+                for (int callCount = random.nextInt(1, 10); callCount > 0; callCount--) {
+                    scheduler.schedule(random.nextLong(100_000), this::makeCall);
+                }
+                if (random.nextInt(4) == 0) {
+                    scheduler.schedule(random.nextLong(100_000), this::restartLeader);
+                }
+                scheduler.runForMs(100);
+            }
+        }
+
+        private void restartLeader() {
+            SimulatedDomain domain = scheduler.drawElement(federation.listDomains());
+            if (domain.getNodeCount() > 1 && !domain.listLeaders().isEmpty()) {
+                int index = domain.getLeader().getIndex();
+                domain.crash(index);
+                domain.restart(index, Disk.INTACT);
+            }
+        }
+
+        private void makeCall() {
+            int kind = requests.isEmpty() ? 0 : random.nextInt(10);
+            if (kind < 5) {
+                List<String> domainIds = federation.getSpec().listDomainIds();
+                int originIndex = random.nextInt(domainIds.size());
+                String lastId = domainIds.get((originIndex + random.nextInt(1, domainIds.size())) % domainIds.size());
+                ReservationRequest parameters = ReservationRequest.newBuilder()
+                        .setSource(FederationSpec.getSource(domainIds.get(originIndex)))
+                        .setDestination(FederationSpec.getDestination(lastId))
+                        .setMbps(1_000L * random.nextInt(1, 7))
+                        .setDurationS(3_600)
+                        .build();
+                requests.add(new Request(domainIds.get(originIndex), "r" + requests.size(), parameters));
+                sendRequest(requests.getLast());
+            } else if (kind < 7) {
+                sendRequest(scheduler.drawElement(requests));
+            } else {
+                Request request = scheduler.drawElement(requests);
+                checker.release(request.originId, request.id);
+            }
+        }
+
+        private void sendRequest(Request request) {
+            checker.reserve(request.originId, request.id, request.parameters);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The neighbours show a domain that all of its disks were rolled back, and it recovers by itself. */
+class RollbackTest {
+    @ParameterizedTest
+    @CsvSource({"d0,1", "d1,1", "d2,1", "d0,3", "d1,3", "d2,3"})
+    void detectsRollbackBeforeFirstAdmission(String domainId, int nodeCount) {
+        RollbackScenario scenario = new RollbackScenario(3, nodeCount);
+        Snapshot snapshot = scenario.createSnapshot(domainId);
+        Reservation lost = scenario.reserve("lost", 16_000).getValue();
+
+        scenario.rollBack(domainId, snapshot);
+        scenario.start(domainId);
+        List<Call<Reservation>> calls = List.of(
+                scenario.checker.reserve("d0", "lost", scenario.createRequest(16_000)),
+                scenario.checker.reserve("d0", "new", scenario.createRequest(16_000)));
+        calls.forEach(scenario::await);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getRecovery(domainId).state()).isEqualTo(RecoveryReport.State.SERVING);
+        assertThat(scenario.reserve("lost", 16_000).getValue()).isEqualTo(lost);
+        assertThat(scenario.reserve("new", 16_000).getValue().getRefusal().getReason())
+                .isEqualTo(Refusal.Reason.CAPACITY);
+        scenario.finish();
+    }
+
+    /** d2 has no neighbour that remembers, until d1 has recovered. */
+    @Test
+    void passesEvidenceToNeighbourThatWasRolledBackToo() {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        Snapshot first = scenario.createSnapshot("d1");
+        Snapshot second = scenario.createSnapshot("d2");
+        scenario.reserve("lost", 16_000);
+        scenario.rollBack("d1", first);
+        scenario.rollBack("d2", second);
+        scenario.start("d2", "d1");
+        scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d0", "d1", "d2"})
+    void recoversRelease(String domainId) {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        scenario.reserve("r", 16_000);
+        Snapshot snapshot = scenario.createSnapshot(domainId);
+        scenario.await(scenario.checker.release("d0", "r"));
+        scenario.rollBack(domainId, snapshot);
+        scenario.start(domainId);
+        scenario.finish();
+    }
+
+    @Test
+    void detectsSecondRollback() {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        for (String requestId : List.of("first", "second")) {
+            Snapshot snapshot = scenario.createSnapshot("d1");
+            scenario.reserve(requestId, 8_000);
+            scenario.rollBack("d1", snapshot);
+            scenario.start("d1");
+            scenario.finish();
+        }
+    }
+
+    /** The origin has lost three terms, in which it has only placed holds, so no neighbour has its signature. */
+    @Test
+    void originAbortsHoldsOfLostTermsAndRepeatsNoAttemptId() {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        List<Attempt> attempts = new ArrayList<>();
+        scenario.federation.getNetwork().setInterceptor(envelope -> {
+            if (envelope.matches("d0", "d1", Signal.Type.HOLD)) {
+                attempts.add(Envelope.parseAttempt(envelope.signal().getAttempt()));
+            }
+            return envelope.signal().getType() == Signal.Type.HELD;
+        });
+        Snapshot snapshot = scenario.createSnapshot("d0");
+        for (int i = 0; i < 3; i++) {
+            scenario.getGroup("d0").electLeader(0);
+            scenario.runForMs(50);
+            scenario.checker.reserve("d0", "r" + i, scenario.createRequest(1_000));
+            scenario.runForMs(50);
+        }
+        scenario.rollBack("d0", snapshot);
+        scenario.deliverAllSignals();
+        scenario.start("d0");
+
+        Attempt later = Envelope.parseAttempt(
+                scenario.reserve("later", 1_000).getValue().getAttempt());
+        assertThat(attempts).extracting(Attempt::getTerm).contains(later.getTerm(), later.getTerm() + 2);
+        assertThat(attempts).extracting(Attempt::getSequence).doesNotContain(later.getSequence());
+        scenario.finish();
+    }
+
+    @Test
+    void servesWhileNeighbourIsDown() {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        scenario.reserve("r", 1_000);
+        scenario.stop("d2");
+        scenario.stop("d1");
+        scenario.start("d1");
+
+        Call<Reservation> call = scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
+
+        assertThat(scenario.await(call).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.getCounts("d1").hasRecovery()).isFalse();
+    }
+
+    /** The witness was down, so the domain has served on its old state, and stops as soon as it hears of it. */
+    @Test
+    void recoversFromWitnessThatReturnsLate() {
+        RollbackScenario scenario = new RollbackScenario(3, 3);
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.await(scenario.checker.reserve("d1", "east", Scenario.createRequest("d1", "d2", 16_000)));
+        scenario.stop("d2");
+        scenario.rollBack("d1", snapshot);
+        scenario.start("d1");
+        scenario.await(scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000)));
+
+        scenario.start("d2");
+        scenario.checker.reserve("d1", "east", Scenario.createRequest("d1", "d2", 16_000));
+        scenario.finish();
+    }
+}
