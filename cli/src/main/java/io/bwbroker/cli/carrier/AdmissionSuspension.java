@@ -16,6 +16,12 @@ final class AdmissionSuspension {
         return terms.getAdmission().getRulesList().contains(RULE);
     }
 
+    static Terms addTo(Terms terms) {
+        Terms.Builder result = removeFrom(terms).toBuilder();
+        result.getAdmissionBuilder().addRules(RULE);
+        return result.build();
+    }
+
     static Terms removeFrom(Terms terms) {
         Terms.Builder result = terms.toBuilder();
         result.getAdmissionBuilder()
