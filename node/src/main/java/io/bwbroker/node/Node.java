@@ -72,7 +72,11 @@ final class Node {
         this.fatalErrorHandler = fatalErrorHandler;
 
         NodeIdentity identity = NodeIdentity.load(config);
-        directory = ReplicaDirectory.open(config.dataDir(), config.members().size(), this::executeOnStateThread);
+        directory = ReplicaDirectory.open(
+                config.dataDir(),
+                Path.of(config.pidFile() + ".seal"),
+                config.members().size(),
+                this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
         peers = new PeerNetwork(config, identity, eventLoop, edgeLoop, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);
@@ -89,6 +93,7 @@ final class Node {
                         config.members().size(),
                         config.getLocalIndex(),
                         peers.getGroupTransport(),
+                        peers.getNetworkProbe(),
                         System::nanoTime,
                         environment::getLocalTimeMs,
                         new Random(),

@@ -77,6 +77,13 @@ public final class Transports {
                 && epollChannel.tcpInfo().lastAckRecv() < periodMs;
     }
 
+    /** Returns how many segments the connection has retransmitted. It is always 0 on NIO. */
+    public static long getRetransmitCount(Channel channel) {
+        return channel instanceof EpollSocketChannel epollChannel && channel.isOpen()
+                ? epollChannel.tcpInfo().totalRetrans()
+                : 0;
+    }
+
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */
     public static void limitUnsentBytes(Channel channel, long byteCount) {
         if (channel instanceof EpollSocketChannel epollChannel) {

@@ -57,6 +57,11 @@ final class Dialler {
         }
     }
 
+    /** Returns whether an attempt has a TCP connection. */
+    boolean hasActiveAttempt() {
+        return attempts.stream().anyMatch(Channel::isActive);
+    }
+
     void closeAttemptsExcept(@Nullable Channel keptChannel) {
         for (Channel attempt : List.copyOf(attempts)) {
             if (attempt != keptChannel) {
@@ -79,8 +84,7 @@ final class Dialler {
 
     private boolean isAttemptDue() {
         return attempts.isEmpty()
-                || (attempts.stream().noneMatch(Channel::isActive)
-                        && getTimeMs() - lastAttemptTimeMs >= PARALLEL_ATTEMPT_INTERVAL_MS);
+                || (!hasActiveAttempt() && getTimeMs() - lastAttemptTimeMs >= PARALLEL_ATTEMPT_INTERVAL_MS);
     }
 
     private void startAttempt() {

@@ -1,6 +1,7 @@
 package io.bwbroker.node.peer;
 
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.replication.GroupTransport;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
@@ -59,6 +60,11 @@ final class GroupConnections implements GroupTransport {
         if (connection != null) {
             connection.close();
         }
+    }
+
+    long getRetransmitCount(int memberIndex) {
+        PeerConnection connection = findConnection(memberIndex);
+        return connection == null ? 0 : Transports.getRetransmitCount(connection.getChannel());
     }
 
     @Nullable

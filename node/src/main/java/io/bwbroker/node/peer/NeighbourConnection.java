@@ -30,6 +30,7 @@ final class NeighbourConnection {
     private Status remoteStatus = new Status(NO_TERM, NO_TERM, false);
     private int silentTickCount;
     private long lastTickTimeNs;
+    private long lastFrameTimeNs = System.nanoTime();
 
     NeighbourConnection(PeerConnection connection) {
         this.connection = connection;
@@ -59,6 +60,11 @@ final class NeighbourConnection {
 
     void recordFrame() {
         silentTickCount = 0;
+        lastFrameTimeNs = System.nanoTime();
+    }
+
+    boolean hasReceivedFrame(long periodMs) {
+        return System.nanoTime() - lastFrameTimeNs < TimeUnit.MILLISECONDS.toNanos(periodMs);
     }
 
     /** Counts ticks instead of time: the sockets are read between ticks, so a pause of this process adds only one. */

@@ -42,6 +42,13 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** The session exists. The handshakes are spread out, because a new leader is busy. */
     private static final Dialler.Schedule STANDBY_SCHEDULE = new Dialler.Schedule(500, 4000, 1000, 2000);
 
+    /** A session without a frame or a TCP acknowledgement for this long has missed a heartbeat. */
+    private static final long SESSION_SILENCE_MS = NeighbourSessions.TICK_INTERVAL_MS + 250;
+    /** Ends before {@link #SESSION_SILENCE_MS}, so that a neighbour that fails never looks reachable to followers only. */
+    private static final long PROBE_SILENCE_MS = 250;
+    /** A follower probes about this many times per tick interval. */
+    private static final int PROBES_PER_TICK = 5;
+
     private record Session(PeerConnection connection, SignalWriter signals, RequestExchange requests) {}
 
     private final String domainId;
@@ -57,6 +64,9 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** The local leader term in which the listener was told of a session that it still considers established. */
     private int reportedTerm = NO_TERM;
 
+    /** The probes that this follower has sent since its leader began to ask for them. */
+    private long probeCount;
+
     NeighbourDomain(String domainId, Connector connector, NeighbourSessions owner) {
         this.domainId = domainId;
         this.connector = connector;
@@ -70,6 +80,31 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
 
     boolean hasSession() {
         return session != null;
+    }
+
+    /** Returns whether the network carries this node's packets to the neighbour's leader and back. */
+    boolean isReachable() {
+        if (selected != null) {
+            return selected.hasReceivedFrame(SESSION_SILENCE_MS)
+                    || Transports.hasReceivedAck(selected.getConnection().getChannel(), SESSION_SILENCE_MS);
+        }
+        if (owner.getLeaderTerm() != NO_TERM) {
+            return endpointsByNodeId.values().stream().anyMatch(PeerEndpoint::isHandshaking);
+        }
+        return connections.values().stream()
+                .anyMatch(connection -> connection.getRemoteStatus().leaderTerm() != NO_TERM
+                        && connection.hasReceivedFrame(PROBE_SILENCE_MS));
+    }
+
+    /** Makes a follower ask every node of the neighbour for its status, or stop dialling them unless {@code enabled}. */
+    void probe(boolean enabled) {
+        probeCount = enabled && owner.getLeaderTerm() == NO_TERM ? probeCount + 1 : 0;
+        if (probeCount > 0 && probeCount % PROBES_PER_TICK == 0) {
+            tick();
+        } else if (probeCount > 0) {
+            connections.values().forEach(connection -> sendStatus(connection, true));
+        }
+        updateDialSchedules();
     }
 
     /** Also closes the connections of removed nodes and those whose certificate is no longer trusted. */
@@ -242,6 +277,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         Dialler.Schedule schedule = null;
         if (owner.getLeaderTerm() != NO_TERM) {
             schedule = session != null ? STANDBY_SCHEDULE : selected != null ? SELECTION_SCHEDULE : SEARCH_SCHEDULE;
+        } else if (probeCount > 0 && !isReachable()) {
+            schedule = SELECTION_SCHEDULE;
         }
         for (PeerEndpoint endpoint : endpointsByNodeId.values()) {
             endpoint.setDialSchedule(schedule);

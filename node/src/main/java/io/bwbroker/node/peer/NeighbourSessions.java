@@ -10,6 +10,7 @@ import io.bwbroker.proto.Signal;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class NeighbourSessions implements Neighbours {
     private final Connector connector;
     private final Map<String, NeighbourDomain> domains = new HashMap<>();
     private final List<NeighbourDomain> unflushedDomains = new ArrayList<>();
+    private Collection<NeighbourDomain> sortedDomains = List.of();
     private @Nullable NeighbourListener listener;
     private RequestHandler requestHandler =
             (_, _) -> CompletableFuture.failedFuture(new IOException("this node accepts no requests"));
@@ -76,6 +78,11 @@ final class NeighbourSessions implements Neighbours {
         return states;
     }
 
+    /** Returns the neighbours in the order of their IDs. */
+    Collection<NeighbourDomain> getSortedDomains() {
+        return sortedDomains;
+    }
+
     RequestHandler getRequestHandler() {
         return requestHandler;
     }
@@ -100,6 +107,7 @@ final class NeighbourSessions implements Neighbours {
         }
         domains.forEach((domainId, domain) -> domain.setNodes(nodesByDomainId.getOrDefault(domainId, List.of())));
         domains.keySet().retainAll(nodesByDomainId.keySet());
+        sortedDomains = List.copyOf(new TreeMap<>(domains).values());
     }
 
     /** {@code term} is {@code NO_TERM} if this node does not lead. */

@@ -70,6 +70,10 @@ final class PeerEndpoint {
         }
     }
 
+    boolean isHandshaking() {
+        return dialler.hasActiveAttempt();
+    }
+
     void delayDialling() {
         restartDialler(REJECTION_DELAY_MS);
     }

@@ -4,6 +4,7 @@ import io.bwbroker.core.NeighbourListener;
 import io.bwbroker.core.routing.Topology;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.replication.GroupTransport;
+import io.bwbroker.node.replication.NetworkProbe;
 import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
@@ -47,6 +48,10 @@ public final class PeerNetwork implements AutoCloseable {
 
     public GroupTransport getGroupTransport() {
         return group;
+    }
+
+    public NetworkProbe getNetworkProbe() {
+        return new PeerProbe(group, neighbours);
     }
 
     public Neighbours getNeighbours() {

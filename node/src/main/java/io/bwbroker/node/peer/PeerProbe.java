@@ -1,0 +1,35 @@
+package io.bwbroker.node.peer;
+
+import io.bwbroker.node.replication.NetworkProbe;
+import java.util.BitSet;
+
+/** Answers the replica's questions about this node's network from its peer connections. */
+record PeerProbe(GroupConnections group, NeighbourSessions neighbours) implements NetworkProbe {
+    @Override
+    public int getNeighbourCount() {
+        return neighbours.getSortedDomains().size();
+    }
+
+    @Override
+    public BitSet findReachableNeighbours() {
+        BitSet reachable = new BitSet();
+        int index = 0;
+        for (NeighbourDomain domain : neighbours.getSortedDomains()) {
+            reachable.set(index++, domain.isReachable());
+        }
+        return reachable;
+    }
+
+    @Override
+    public void probeNeighbours(BitSet probedNeighbours) {
+        int index = 0;
+        for (NeighbourDomain domain : neighbours.getSortedDomains()) {
+            domain.probe(probedNeighbours.get(index++));
+        }
+    }
+
+    @Override
+    public long getRetransmitCount(int memberIndex) {
+        return group.getRetransmitCount(memberIndex);
+    }
+}
