@@ -19,6 +19,7 @@ final class BandwidthParser {
     private static final Pattern COLUMN_UNIT = Pattern.compile(UNIT_REGEX, Pattern.CASE_INSENSITIVE);
     private static final Pattern BYTE_UNIT = Pattern.compile("[GM]B(ps|/s)");
     private static final Pattern MAYBE_GROUPED = Pattern.compile("\\+?[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern SPACE_GROUPED = Pattern.compile("[1-9]\\d{0,2} \\d{3}");
 
     private final String columnName;
     private final Set<Character> decimalSeparators;
@@ -63,7 +64,8 @@ final class BandwidthParser {
                     "is ambiguous: '%c' can separate decimals or thousands; for thousands, pass --decimal-separator '%c'",
                     separator, separator == '.' ? ',' : '.');
         }
-        return Quantities.parseMbps(number.replace(',', '.'));
+        return Quantities.parseMbps(
+                SPACE_GROUPED.matcher(number).matches() ? number.replace(" ", "") : number.replace(',', '.'));
     }
 
     private boolean isInGbps(String cell) throws InvalidValueException {

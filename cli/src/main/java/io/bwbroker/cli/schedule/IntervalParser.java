@@ -81,7 +81,7 @@ final class IntervalParser {
                 throw new InvalidValueException("has no date; add it, or add a column named date");
             });
         }
-        String zone = selectZone(row, column, time, dateInherited ? start : null);
+        String zone = selectZone(row, column, time, ownDate == null ? start : null);
         if (date == null) {
             return null;
         }
@@ -105,11 +105,15 @@ final class IntervalParser {
         if (columnZone != null) {
             return columnZone;
         }
-        if (start != null) {
+        boolean local = header.getQualifier(column).toLowerCase(Locale.ROOT).startsWith("local");
+        if (start != null && !local) {
             return start.zone();
         }
         if (!cells.getCell(row, Column.TIME_ZONE).isEmpty()) {
             return cells.parseCell(row, Column.TIME_ZONE, cell -> cell);
+        }
+        if (local) {
+            return null;
         }
         return Stream.of(Column.START, Column.END, Column.DATE)
                 .flatMap(other -> Stream.ofNullable(findColumnZone(other)))

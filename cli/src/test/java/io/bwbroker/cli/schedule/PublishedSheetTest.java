@@ -47,6 +47,9 @@ class PublishedSheetTest {
             Start Date,End Date | 2028-02-19 15:00,2028-02-19 17:00 | 2028-02-19T15:00 | 2028-02-19T17:00
             date,start,end | 2020-01-01,2028-02-19T15:00Z,2028-02-19T17:00Z | 2028-02-19T15:00 | 2028-02-19T17:00
             date,Start (CET),End | 2028-02-19,15:00,17:00 | 2028-02-19T14:00 | 2028-02-19T16:00
+            date,Start (local),End (UTC) | 2028-07-19,15:00,17:00 | 2028-07-19T14:00 | 2028-07-19T17:00
+            date,Start (UTC),End (local) | 2028-07-19,15:00,18:00 | 2028-07-19T15:00 | 2028-07-19T17:00
+            date,start,end date,end | 2028-02-19,7pm ET,2028-02-20,1am | 2028-02-20T00:00 | 2028-02-20T06:00
             start_utc,end_utc | 2028-07-19 15:00,2028-07-19 17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
             date,start,end,Time Zone | 2028-02-19,15:00,17:00,Asia/Tokyo | 2028-02-19T06:00 | 2028-02-19T08:00
             start,duration | 2028-02-19 15:00,2:30 | 2028-02-19T15:00 | 2028-02-19T17:30
@@ -91,6 +94,7 @@ class PublishedSheetTest {
             gbps             | 500 Mbps    | 500
             Mbps             | 2970        | 2970
             Mbps             | 2,970       | 2970
+            Mbps             | 2 970       | 2970
             Bandwidth (Mbps) | 6000        | 6000
             Bandwidth        | 2.5 Gbit/s  | 2500
             Bandwidth        | 6           |
