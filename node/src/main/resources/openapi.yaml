@@ -743,7 +743,11 @@ components:
           type: [array, "null"]
           items: {type: string}
           description: "As diverse_from, for a path from the same source that is not booked."
-        protectable: {type: boolean, description: "Route so that a second, diverse path remains."}
+        protectable:
+          type: boolean
+          description: |
+            Takes a route that leaves a diverse route with room for the same request, if such a pair exists. It does not
+            hold the second route.
     Reservation:
       type: object
       additionalProperties: false
@@ -769,7 +773,7 @@ components:
         earlier_refusals:
           type: array
           items: {$ref: "#/components/schemas/Refusal"}
-          description: "The refusals that the origin routed around."
+          description: "The first 16 refusals that the origin routed around, if any."
         credit_micros: {type: integer, format: int64, description: "The sum of the credits, once releasing."}
         credit_micros_by_domain:
           type: object
@@ -805,7 +809,7 @@ components:
         earlier_refusals:
           type: array
           items: {$ref: "#/components/schemas/Refusal"}
-          description: "The refusals that the origin routed around."
+          description: "The first 16 refusals that the origin routed around, if any."
     Hop:
       type: object
       additionalProperties: false
@@ -819,7 +823,10 @@ components:
       additionalProperties: false
       required: [reason, domain, detail]
       properties:
-        reason: {type: string, enum: [capacity, policy, price, no_route, unreachable, timeout]}
+        reason:
+          type: string
+          enum: [capacity, policy, price, no_route, unreachable, timeout]
+          description: "timeout includes a route search that ended while a route may remain."
         domain: {type: string}
         link: {type: string}
         rule: {type: string, description: "The admission rule that refused."}
