@@ -11,7 +11,6 @@ import java.util.List;
  */
 final class ReplicaFaults {
     private static final int WRITE_COUNT = 50;
-    private static final int MAX_START_ERROR_S = 60;
     private static final int MAX_PROMOTION_ATTEMPTS = 3;
     /** Longer than the interval at which members persist each other's progress. */
     private static final Duration WITNESS_DELAY = Duration.ofSeconds(2);
@@ -104,6 +103,31 @@ final class ReplicaFaults {
         } else {
             disk.deleteContents();
         }
+        requireNoElection(staleNode);
+        recoverVictim();
+    }
+
+    /**
+     * The stale node is down before the victim's disk is copied, so it cannot tell that the copy is old. The only
+     * node with the later confirmations is paused when the victim returns with that copy.
+     */
+    void rollBackWithoutWitness() throws IOException, InterruptedException {
+        List<Node> others = listOtherNodes();
+        Node currentNode = others.getFirst();
+        Node staleNode = others.getLast();
+        faults.killNodes(List.of(staleNode, victim));
+        disk.saveCopy();
+        faults.startNodes(List.of(victim));
+        run.awaitConfirmations(domain, WRITE_COUNT);
+        faults.pauseNodes(List.of(currentNode));
+        faults.killNodes(List.of(victim));
+        disk.restoreCopy();
+        requireNoElection(staleNode);
+        recoverVictim();
+    }
+
+    /** Starts the victim and {@code staleNode}, which are a majority without the latest confirmations. */
+    private void requireNoElection(Node staleNode) throws IOException, InterruptedException {
         faults.startNodes(List.of(victim, staleNode));
         for (Node node : List.of(victim, staleNode)) {
             Polling.waitUntil(
@@ -114,16 +138,13 @@ final class ReplicaFaults {
                 !Polling.tryWaitUntil(
                         ProcessFaults.FAULT_DURATION, () -> faults.isLeader(victim) || faults.isLeader(staleNode)),
                 "nodes " + victim.id() + " and " + staleNode.id() + " elected a leader without the confirmed data");
-        recoverVictim();
     }
 
     void shiftClock(Duration offset) throws IOException, InterruptedException {
         faults.restartWithFlags(List.of(victim), List.of("-Dbwbroker.test.clockOffsetMs=" + offset.toMillis()));
         promoteVictim();
         run.finishLoad();
-        run.addFigure("start_error_s", workload.getMaxStartErrorS());
-        run.requireCondition(
-                workload.getMaxStartErrorS() <= MAX_START_ERROR_S, "a default start followed the wrong clock");
+        run.requireCorrectDefaultStarts();
     }
 
     /** Copies the victim's disk, and lets the victim advance beyond the copy in view of both other nodes. */

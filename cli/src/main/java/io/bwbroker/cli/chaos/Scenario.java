@@ -87,6 +87,10 @@ record Scenario(String name, String description, @Nullable Federation topology, 
                     "Of the two nodes that hold a confirmation, one is rolled back and the other killed",
                     run -> new ReplicaFaults(run).loseOneOfTwoCopies(true)),
             new Scenario(
+                    "rolled-back-disk-no-witness",
+                    "A node returns with an old disk while the only node that knows better is paused",
+                    run -> new ReplicaFaults(run).rollBackWithoutWitness()),
+            new Scenario(
                     "domain-clocks-ahead",
                     "All clocks of a transit domain are 6 days ahead across a pruning, and are then corrected",
                     DomainClockFaults::advanceTransitClocks),
