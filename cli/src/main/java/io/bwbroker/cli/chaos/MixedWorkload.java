@@ -26,6 +26,8 @@ final class MixedWorkload implements Supplier<Call> {
     static final Set<String> FAULT_REASONS = Set.of("unreachable", "timeout");
 
     private static final int CHOICE_COUNT = 25;
+    private static final int NEW_FEED_CHOICE = -1;
+    private static final int DIVERSE_PATH_CHOICE = 1;
     private static final int STALL_THRESHOLD_MS = 500;
 
     private final FeedGenerator feeds;
@@ -37,6 +39,7 @@ final class MixedWorkload implements Supplier<Call> {
     /** Each is extended, protected or released at most once, so that those calls do not invalidate each other. */
     private final Deque<Call> unusedConfirmedFeeds = new ArrayDeque<>();
 
+    private boolean omitsDiversePaths;
     private long derivedCount;
     private long stalledCount;
     private long faultRefusalCount;
@@ -49,12 +52,13 @@ final class MixedWorkload implements Supplier<Call> {
 
     @Override
     public synchronized Call get() {
-        return switch (unusedConfirmedFeeds.isEmpty() ? -1 : random.nextInt(CHOICE_COUNT)) {
+        int choice = unusedConfirmedFeeds.isEmpty() ? NEW_FEED_CHOICE : random.nextInt(CHOICE_COUNT);
+        return switch (choice == DIVERSE_PATH_CHOICE && omitsDiversePaths ? NEW_FEED_CHOICE : choice) {
             case 0 -> {
                 Call base = unusedConfirmedFeeds.removeLast();
                 yield deriveCall(base, "{\"extends\":\"" + base.requestId() + "\",\"duration_s\":1800}");
             }
-            case 1 -> {
+            case DIVERSE_PATH_CHOICE -> {
                 Call base = unusedConfirmedFeeds.removeLast();
                 yield deriveCall(
                         base,
@@ -74,6 +78,10 @@ final class MixedWorkload implements Supplier<Call> {
                 yield feed;
             }
         };
+    }
+
+    synchronized void omitDiversePaths() {
+        omitsDiversePaths = true;
     }
 
     private Call deriveCall(Call base, String body) {

@@ -91,6 +91,16 @@ record Scenario(String name, String description, @Nullable Federation topology, 
                     "A node returns with an old disk while the only node that knows better is paused",
                     run -> new ReplicaFaults(run).rollBackWithoutWitness()),
             new Scenario(
+                    "restored-transit",
+                    "A transit domain is restored from an old backup and resumed",
+                    DomainDataLoss.createFederation(3),
+                    run -> new DomainDataLoss(run, TrafficProfile::getBusiestTransitDomain).restoreBackup()),
+            new Scenario(
+                    "rolled-back-domain",
+                    "Every node of a transit domain returns with an old disk",
+                    DomainDataLoss.createFederation(3),
+                    run -> new DomainDataLoss(run, TrafficProfile::getBusiestTransitDomain).rollBackDisks()),
+            new Scenario(
                     "domain-clocks-ahead",
                     "All clocks of a transit domain are 6 days ahead across a pruning, and are then corrected",
                     DomainClockFaults::advanceTransitClocks),
