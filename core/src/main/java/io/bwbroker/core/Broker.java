@@ -228,7 +228,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
         handleWitnessedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
+            leader.guard.checkReservation(customer, requestId);
             leader.customers.getReservation(customer, requestId, call);
         });
     }
@@ -236,7 +236,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
         handleWitnessedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
+            leader.guard.checkReservation(customer, requestId);
             leader.customers.release(customer, requestId, call);
         });
     }

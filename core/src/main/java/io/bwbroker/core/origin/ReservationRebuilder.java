@@ -35,7 +35,8 @@ public record ReservationRebuilder(Coordinator coordinator) {
 
     /**
      * Returns a record with the reservation as {@code COMMITTING} or {@code RELEASING}, so that the origin completes it on
-     * the whole path. The record is empty if the request ID has got another outcome since, which stands.
+     * the whole path, or as {@code RELEASED} if the next domain has its credit, as every later one then has.
+     * The record is empty if the request ID has got another outcome since, which stands.
      */
     public LogRecord.Builder createRecord(LocalAttempt local, CommitReceipt receipt, Segment segment) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
@@ -59,7 +60,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
         }
         if (segment.hasReleasedAtS()) {
             reservation = Completion.addCredits(reservation, segment)
-                    .setPhase(Reservation.Phase.RELEASING)
+                    .setPhase(segment.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
                     .setReleasedAtS(segment.getReleasedAtS())
                     .build();
         }

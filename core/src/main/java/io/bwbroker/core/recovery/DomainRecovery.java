@@ -56,6 +56,12 @@ final class DomainRecovery {
         return isSuspended() && !listPendingNeighbours().isEmpty();
     }
 
+    /** As {@link #isRecovering}, but false if only conflicts remain. A customer's release may be what resolves one. */
+    boolean isCollecting() {
+        return isSuspended()
+                && !listPendingNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::hasSentAll);
+    }
+
     /** Returns whether {@code neighbourId} may have records that this domain lacks. */
     boolean isPending(String neighbourId) {
         RecoveryState state = getState();
@@ -143,11 +149,10 @@ final class DomainRecovery {
                         .toList());
     }
 
-    void onPage(String neighbourId, ScanPage page) {
+    /** Returns whether {@code page} was expected. */
+    boolean onPage(String neighbourId, ScanPage page) {
         NeighbourScan scan = scansByNeighbour.get(neighbourId);
-        if (scan != null) {
-            scan.onPage(page);
-        }
+        return scan != null && scan.onPage(page);
     }
 
     /** Keeps running while the domain awaits its operator, who may import a neighbour that the backup lacked. */

@@ -72,6 +72,11 @@ final class NeighbourScan {
         return deferredRecords.isEmpty() && !overflowed ? depth : 0;
     }
 
+    /** Returns whether the neighbour has sent everything, although some of it may be deferred. */
+    boolean hasSentAll() {
+        return depth == FULL_DEPTH;
+    }
+
     boolean hasScanned() {
         return scannedStatus != null;
     }
@@ -104,12 +109,13 @@ final class NeighbourScan {
         }
     }
 
-    void onPage(ScanPage page) {
+    /** Returns whether {@code page} was expected. */
+    boolean onPage(ScanPage page) {
         ScanRequest request = openRequest;
         if (request == null
                 || page.getScanId() != request.getScanId()
                 || page.getPageIndex() != request.getPageIndex()) {
-            return;
+            return false;
         }
         openRequest = null;
         lastAnswerMs = context.getNowMs();
@@ -131,6 +137,7 @@ final class NeighbourScan {
                 requestNextPage(request);
             }
         }
+        return true;
     }
 
     private void onStatus(BorderStatus newStatus, ScanRequest request) {

@@ -51,6 +51,8 @@ public final class RollbackGuard implements SignalFilter {
     private final Map<String, Long> firstInquiryTimesMs = new HashMap<>();
 
     private List<Object> announcedProgress;
+    /** From then on every open reservation has its operation, which customers' calls rely on. */
+    private boolean operationsStarted;
 
     /** {@code rollbackListener} must replace all handlers of this leadership, this one included. */
     public RollbackGuard(LeaderContext context, Runnable rollbackListener) {
@@ -111,13 +113,22 @@ public final class RollbackGuard implements SignalFilter {
         }
     }
 
-    /** As {@link #checkAdmitting}, but the retry of a decided request passes once the domain has recovered. */
+    /** As {@link #checkRecovered}, but a call about a decided request passes once the neighbours have sent everything. */
+    public void checkReservation(String customer, String requestId) {
+        if (recovery.isRecovering()) {
+            checkRequest(customer, requestId);
+        }
+    }
+
+    /** As {@link #checkAdmitting}, with the same exception as {@link #checkReservation}. */
     public void checkRequest(String customer, String requestId) {
         if (recovery.isSuspended()) {
-            checkRecovered();
             Reservation reservation =
                     context.log().findReservation(StoreKeys.createReservationKey(customer, requestId));
-            if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+            if (!operationsStarted
+                    || recovery.isCollecting()
+                    || reservation == null
+                    || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
                 throw createSuspensionError();
             }
         }
@@ -146,7 +157,11 @@ public final class RollbackGuard implements SignalFilter {
         switch (message.getKindCase()) {
             case EVIDENCE -> onEvidence(neighbourId, message.getEvidence());
             case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
-            case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
+            case SCAN_PAGE -> {
+                if (recovery.onPage(neighbourId, message.getScanPage())) {
+                    resumeReservations();
+                }
+            }
             case TRACE -> tracer.onTrace(neighbourId, message.getTrace());
             case TRACE_UNCOMMITTED -> tracer.onUncommitted(neighbourId, message.getTraceUncommitted());
             case TRACE_COMMITTED -> onCommittedAttempt(neighbourId, message.getTraceCommitted());
@@ -291,7 +306,7 @@ public final class RollbackGuard implements SignalFilter {
         if (!progress.equals(announcedProgress)) {
             announcedProgress = progress;
             recovery.getNeighbours().forEach(this::sendEvidence);
-            witnessWait.runAfterWait(this::resumeReservations);
+            resumeReservations();
         }
     }
 
@@ -301,7 +316,8 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     private void resumeReservations() {
-        if (!recovery.isRecovering()) {
+        operationsStarted |= !witnessWait.isWaiting() && !recovery.isCollecting();
+        if (operationsStarted) {
             coordinator.resumeOpenReservations(!recovery.isSuspended());
         }
     }

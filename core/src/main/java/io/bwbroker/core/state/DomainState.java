@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.ledger.Billing;
@@ -27,7 +28,6 @@ import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -174,8 +174,8 @@ public final class DomainState {
         try {
             CodedInputStream input = CodedInputStream.newInstance(serializedEntry);
             input.setRecursionLimit(MAX_ENTRY_NESTING);
-            entry = LogEntry.parseFrom(input);
-        } catch (IOException e) {
+            entry = LogEntry.parser().parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a committed log entry is malformed", e);
         }
         checkFormatVersion("a log entry", entry.getFormatVersion());

@@ -129,11 +129,7 @@ public final class RecoveryChecker implements Observer {
                             "%s answers %s: %s", node, id, reply.toString().replaceAll("\\s+", " "));
                     if (reply instanceof Reply.Success<Reservation>(Reservation reservation)) {
                         if (earlier != null) {
-                            checkSuccessor(
-                                    earlier.toBuilder()
-                                            .setPhase(Phase.CONFIRMED)
-                                            .build(),
-                                    reservation);
+                            checkSuccessor(earlier, reservation);
                         }
                         if (reservation.getPhase() == Phase.CONFIRMED || reservation.getPhase() == Phase.RELEASED) {
                             confirmations.merge(

@@ -46,7 +46,7 @@ class RandomRollbackTest {
         System.out.println("recoveredCount=" + recoveredCount);
         failures.forEach((seed, failure) -> System.out.printf(
                 "-Dsimulation.firstSeed=%d: %.400s%n", seed, failure.toString().replaceAll("\\s+", " ")));
-        assertThat(failures.keySet()).isEmpty();
+        assertThat(failures).isEmpty();
         assertThat(recoveredCount).isPositive();
     }
 
@@ -56,6 +56,7 @@ class RandomRollbackTest {
         private final Scheduler scheduler;
         private final RecoveryChecker checker;
         private final List<Request> requests = new ArrayList<>();
+        private final List<Request> releases = new ArrayList<>();
 
         Run(long seed) {
             random = new Random(new SplittableRandom(~seed).nextLong());
@@ -108,7 +109,10 @@ class RandomRollbackTest {
             }
             IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
             runBursts(random.nextInt(1, 6));
-            scheduler.runForMs(25_000);
+            scheduler.runForMs(15_000);
+            // A release that no neighbour had received is lost. Its client has no answer, and so repeats it.
+            releases.forEach(request -> checker.release(request.originId, request.id));
+            scheduler.runForMs(15_000);
         }
 
         /** Ends while calls are in flight. */
@@ -152,6 +156,7 @@ class RandomRollbackTest {
                 sendRequest(scheduler.drawElement(requests));
             } else {
                 Request request = scheduler.drawElement(requests);
+                releases.add(request);
                 checker.release(request.originId, request.id);
             }
         }

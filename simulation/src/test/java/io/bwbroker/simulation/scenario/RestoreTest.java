@@ -168,6 +168,34 @@ class RestoreTest {
         scenario.finish();
     }
 
+    /** The origin has sold its access link again, although the release that freed it never reached a neighbour. */
+    @Test
+    void repeatedReleaseResolvesConflict() {
+        scenario.changeConfig(
+                "d0",
+                ConfigChange.newBuilder()
+                        .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource("d0"), 8_000)));
+        scenario.reserve("old", 8_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.await(scenario.checker.release("d0", "old"));
+        scenario.reserve("new", 8_000);
+        scenario.restore("d0", backup);
+        scenario.deliverAllSignals();
+        scenario.start("d0");
+        scenario.runForMs(1_000);
+        assertThat(scenario.getRecovery("d0").neighbours()).containsEntry("d1", NeighbourState.CONFLICT);
+        assertThat(getFailureKind(scenario.reserve("new", 8_000))).isEqualTo(Reply.Kind.UNAVAILABLE);
+
+        assertThat(scenario.await(scenario.checker.release("d0", "old"))
+                        .getValue()
+                        .getPhase())
+                .isEqualTo(Phase.RELEASED);
+
+        scenario.startAndResume("d0");
+        scenario.finish();
+    }
+
     /** The backup has a hold that was committed, and lacks the reservation that came next. */
     @ParameterizedTest
     @ValueSource(strings = {"d0", "d1", "d3"})
