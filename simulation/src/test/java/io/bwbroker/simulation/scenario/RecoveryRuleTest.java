@@ -136,6 +136,10 @@ class RecoveryRuleTest {
                 .isEmpty();
         scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", INQUIRE).getFirst());
         assertThat(scenario.listSent("d0", "d1", ABORT)).isEmpty();
+        // For 3 s after a neighbour's first inquiry, the origin answers through a trace instead.
+        scenario.runForMs(3_000);
+        scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", INQUIRE).getFirst());
+        assertThat(scenario.listSent("d0", "d1", ABORT)).isEmpty();
         scenario.crashLeader("d0");
         scenario.finishAndExpect("r", CONFIRMED);
     }

@@ -87,6 +87,16 @@ class SafetyRuleTest {
         scenario.finishAndExpect("r", CONFIRMED);
     }
 
+    /** For 3 s after a neighbour's first inquiry, the origin answers through a trace instead. */
+    @Test
+    void rule2AbortsOtherAttemptAfterTheTracePeriod() {
+        leaveHoldsOfEarlierAttempt();
+        scenario.dropTypes(ABORT);
+        scenario.runForMs(5_000);
+        assertThat(scenario.getModel("d2").listHolds()).hasSize(1);
+        scenario.finishAndExpect("r", CONFIRMED);
+    }
+
     @Test
     void rule2DoesNotAbortUndecidedAttempt() {
         scenario.dropTypes(HELD);
