@@ -51,10 +51,14 @@ final class ElectionStore implements QuorumStateStore {
 
     @Override
     public Optional<ElectionState> readElectionState() {
-        // The library restarts a member that voted for itself as a candidate, and then throws when it hears of the
-        // term's leader. A member that knows the leader grants no vote in that term, so it needs no record of one.
-        boolean lostElection =
-                election.votedIndex == localIndex && election.leaderIndex != NONE && election.leaderIndex != localIndex;
+        // The library restarts a member that voted for itself as a candidate, and throws when it then asks for votes
+        // with a log of that same term. A member that knows the leader grants no vote, so it needs no record of one.
+        boolean lostElection = election.votedIndex == localIndex
+                && election.leaderIndex != localIndex
+                && (election.leaderIndex != NONE || log.lastFetchedEpoch() == election.term);
+        if (lostElection && election.leaderIndex == NONE) {
+            return Optional.of(ElectionState.withUnknownLeader(election.term + 1, voters));
+        }
         Optional<ReplicaKey> votedKey = election.votedIndex == NONE || lostElection
                 ? Optional.empty()
                 : Optional.of(ReplicaKey.of(election.votedIndex, ReplicaKey.NO_DIRECTORY_ID));

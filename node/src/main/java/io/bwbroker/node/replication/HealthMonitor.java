@@ -37,8 +37,8 @@ final class HealthMonitor {
 
     static final int MAX_FOLLOWER_LOSS_COUNT = 2;
 
-    /** A follower with this lag shares a starved machine, where timings say little. */
-    private static final int MAX_FOLLOWER_LAG_MS = 100;
+    /** A follower with this lag has stalled repeatedly, so it shares a starved machine, where timings say little. */
+    private static final int MAX_FOLLOWER_LAG_MS = 200;
 
     /** {@code syncMs} and {@code lossRate} are 0 unless they are bad. */
     private record Health(BitSet missingNeighbours, int syncMs, double lossRate) {

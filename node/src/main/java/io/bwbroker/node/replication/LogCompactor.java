@@ -26,7 +26,10 @@ final class LogCompactor {
     private final EntryApplier applier;
     private final MemberLinks links;
     private final TermHistory termHistory;
+    /** Later checkpoints do not replace it, because the other members' positions may always trail the latest. */
     private @Nullable LogPosition pendingDeletion;
+
+    private @Nullable LogPosition nextDeletion;
     private LogPosition checkpoint;
     private long checkpointBytes;
     private @Nullable CompletableFuture<LogPosition> pendingFlush;
@@ -58,10 +61,12 @@ final class LogCompactor {
         if (pendingFlush != null && pendingFlush.isDone()) {
             LogPosition flushedPosition = pendingFlush.join();
             pendingFlush = null;
-            if (pendingDeletion == null) {
-                pendingDeletion = checkpoint;
-            }
+            nextDeletion = checkpoint;
             checkpoint = flushedPosition;
+        }
+        if (pendingDeletion == null) {
+            pendingDeletion = nextDeletion;
+            nextDeletion = null;
         }
         if (pendingDeletion != null && isHeldByMajority(pendingDeletion)) {
             deleteLogBefore(pendingDeletion);

@@ -1,6 +1,5 @@
 package io.bwbroker.node.replication;
 
-import java.util.BitSet;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,48 +30,6 @@ public record ReplicaEnvironment(
         if (memberCount > MAX_MEMBER_COUNT || localIndex < 0 || localIndex >= memberCount) {
             throw new IllegalArgumentException("memberCount=" + memberCount + " must be 1 to " + MAX_MEMBER_COUNT
                     + " and include localIndex=" + localIndex);
-        }
-    }
-
-    /** An environment whose network is not measured. */
-    public ReplicaEnvironment(
-            int memberCount,
-            int localIndex,
-            GroupTransport transport,
-            LongSupplier monotonicNanos,
-            LongSupplier wallClockMs,
-            Random random,
-            Executor worker,
-            Executor stateThread) {
-        this(
-                memberCount,
-                localIndex,
-                transport,
-                new NoProbe(),
-                monotonicNanos,
-                wallClockMs,
-                random,
-                worker,
-                stateThread);
-    }
-
-    private static final class NoProbe implements NetworkProbe {
-        @Override
-        public int getNeighbourCount() {
-            return 0;
-        }
-
-        @Override
-        public BitSet findReachableNeighbours() {
-            return new BitSet();
-        }
-
-        @Override
-        public void probeNeighbours(BitSet neighbours) {}
-
-        @Override
-        public long getRetransmitCount(int memberIndex) {
-            return 0;
         }
     }
 

@@ -3,12 +3,15 @@ package io.bwbroker.node.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.store.KeyValueView;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -229,6 +232,15 @@ public final class RocksStore implements ReplicaStore {
     }
 
     /** Reads of the snapshot throw {@link IllegalStateException} after an import is installed or the store is closed. */
+    @Override
+    public <T> void readInBackground(Function<KeyValueView, T> query, Consumer<T> onResult) {
+        StoreSnapshot snapshot = openSnapshot();
+        // The database reports a failure itself.
+        CompletableFuture.supplyAsync(() -> query.apply(snapshot), maintenance)
+                .whenComplete((_, _) -> snapshot.close())
+                .thenAcceptAsync(onResult, stateThread);
+    }
+
     @Override
     public StoreSnapshot openSnapshot() {
         failureLatch.throwIfFailed();

@@ -2,15 +2,18 @@ package io.bwbroker.simulation.federation;
 
 import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.simulation.replication.SimulatedDisk;
 import io.bwbroker.simulation.replication.SimulatedGroup;
 import io.bwbroker.simulation.replication.SimulatedProcess;
 import java.util.Properties;
+import java.util.stream.IntStream;
 
 /** Replication by the production Raft replica and the Raft library, on simulated disks and sockets. */
 public final class RaftGroup implements ReplicationGroup {
     private final SimulatedDomain domain;
     private final Scheduler scheduler;
     private final SimulatedGroup<SimulatedNode> group;
+    private final SimulatedDisk[] backups;
     private int wipedIndex = -1;
 
     public RaftGroup(SimulatedDomain domain) {
@@ -37,6 +40,9 @@ public final class RaftGroup implements ReplicationGroup {
                 scheduler.getRandom().nextLong(),
                 ReplicaOptions.fromProperties(properties),
                 this::createNode);
+        backups = IntStream.range(0, domain.getNodeCount())
+                .mapToObj(group::copyDisk)
+                .toArray(SimulatedDisk[]::new);
     }
 
     private SimulatedNode createNode(SimulatedProcess process) {
@@ -72,7 +78,7 @@ public final class RaftGroup implements ReplicationGroup {
         domain.stopNode(nodeIndex);
     }
 
-    /** Loses one disk at a time. An old disk is treated as an empty one, since no witness is guaranteed to be up. */
+    /** Loses one disk at a time. An old disk is a copy from the previous start of the node. */
     @Override
     public void restart(int nodeIndex, Disk disk) {
         boolean otherIsRecovering = wipedIndex >= 0
@@ -80,8 +86,13 @@ public final class RaftGroup implements ReplicationGroup {
                 && group.getStatus(wipedIndex).role() == Replica.Role.RECOVERING;
         if (disk != Disk.INTACT && domain.getNodeCount() >= 3 && !otherIsRecovering) {
             wipedIndex = nodeIndex;
-            group.wipeDisk(nodeIndex);
+            if (disk == Disk.EMPTY) {
+                group.wipeDisk(nodeIndex);
+            } else {
+                group.restoreDisk(nodeIndex, backups[nodeIndex]);
+            }
         }
+        backups[nodeIndex] = group.copyDisk(nodeIndex);
         group.startMember(nodeIndex);
     }
 
