@@ -96,10 +96,20 @@ record Scenario(String name, String description, @Nullable Federation topology, 
                     DomainDataLoss.createFederation(3),
                     run -> new DomainDataLoss(run, TrafficProfile::getBusiestTransitDomain).restoreBackup()),
             new Scenario(
+                    "restored-origin",
+                    "An origin is restored from an old backup and resumed",
+                    DomainDataLoss.createFederation(3),
+                    run -> new DomainDataLoss(run, TrafficProfile::getBusiestOrigin).restoreBackup()),
+            new Scenario(
                     "rolled-back-domain",
                     "Every node of a transit domain returns with an old disk",
                     DomainDataLoss.createFederation(3),
                     run -> new DomainDataLoss(run, TrafficProfile::getBusiestTransitDomain).rollBackDisks()),
+            new Scenario(
+                    "rolled-back-single-node",
+                    "The only node of an origin returns with an old disk",
+                    DomainDataLoss.createFederation(1),
+                    run -> new DomainDataLoss(run, TrafficProfile::getBusiestOrigin).rollBackDisks()),
             new Scenario(
                     "domain-clocks-ahead",
                     "All clocks of a transit domain are 6 days ahead across a pruning, and are then corrected",
