@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
@@ -244,7 +245,7 @@ public final class Coordinator implements OriginListener {
             }
             LocalAttempt inherited = attemptsByReservation.get(key);
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
-                startCompletion(key, reservation, true);
+                finishIfCredited(startCompletion(key, reservation, true), reservation);
             } else if (inherited == null) {
                 restartSetup(key, reservation, null);
             } else {
@@ -252,6 +253,16 @@ public final class Coordinator implements OriginListener {
                 addOperation(recovery);
                 recovery.send();
             }
+        }
+    }
+
+    /** The credit follows {@code RELEASED}, so a state that has lost only the record after it need not show a release as open. */
+    private void finishIfCredited(Completion completion, Reservation reservation) {
+        if (reservation.getPhase() == Reservation.Phase.RELEASING
+                && !Objects.requireNonNull(context.log().findSegment(reservation.getAttempt()))
+                        .getCreditPending()) {
+            completion.onSignal(
+                    Signal.newBuilder().setType(Signal.Type.RELEASED).build());
         }
     }
 

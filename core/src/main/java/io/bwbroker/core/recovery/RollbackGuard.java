@@ -37,6 +37,9 @@ public final class RollbackGuard implements SignalFilter {
     /** How long after a neighbour's first inquiry an origin without evidence of a loss traces, before it presumes aborts. */
     private static final long PRECAUTIONARY_TRACE_PERIOD_MS = 3000;
 
+    /** Fits a frame, whatever another neighbour has put into the attempts. */
+    private static final int MAX_EVIDENCE_BYTES = 192 << 10;
+
     private final LeaderContext context;
     private final Coordinator coordinator;
     private final Participant participant;
@@ -146,8 +149,13 @@ public final class RollbackGuard implements SignalFilter {
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
     public void sendEvidence(String neighbourId) {
         Evidence.Builder evidence = Evidence.newBuilder().setIncomplete(recovery.isRecovering());
+        int freeBytes = MAX_EVIDENCE_BYTES;
         for (Segment segment : context.state().getWitnesses().listSegments(neighbourId)) {
-            evidence.addRecords(records.createRecord(segment, neighbourId));
+            BorderRecord record = records.createRecord(segment, neighbourId);
+            if (record.getSerializedSize() <= freeBytes) {
+                freeBytes -= record.getSerializedSize();
+                evidence.addRecords(record);
+            }
         }
         channel.sendMessage(neighbourId, BorderMessage.newBuilder().setEvidence(evidence));
     }
@@ -267,7 +275,7 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     private void onEvidence(String neighbourId, Evidence evidence) {
-        for (int i = 0; i < Math.min(evidence.getRecordsCount(), WitnessTable.SLOT_COUNT); i++) {
+        for (int i = 0; i < Math.min(evidence.getRecordsCount(), WitnessTable.MAX_SEGMENT_COUNT); i++) {
             if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
                 return;
             }

@@ -33,7 +33,7 @@ public final class StoreKeys {
         SEGMENT('s'),
         /** {@code Document} by name. */
         DOCUMENT('u'),
-        /** {@code Witness} by neighbour and slot. */
+        /** {@code Witness} by neighbour, kind and position in a ring. */
         WITNESS('w');
 
         private final byte prefix;

@@ -32,7 +32,7 @@ class RandomRollbackTest {
     void keepsPromisesAcrossRestoresAndRollbacks() {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 300))
+        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 1000))
                 .parallel()
                 .map(seed -> {
                     try {
