@@ -16,12 +16,21 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /** Creates a node's sockets, on epoll where it is available and on NIO elsewhere. */
 public final class Transports {
+    // Positions in Linux's struct tcp_info. Netty's EpollTcpInfo ends before tcpi_dsack_dups.
+    private static final int TOTAL_RETRANS_OFFSET = 100;
+    private static final int DSACK_DUPS_OFFSET = 216;
+    private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption(
+            "TCP_INFO_RAW", /* level= */ 6, /* optname= */ 11, DSACK_DUPS_OFFSET + Integer.BYTES);
+
     private Transports() {}
 
     /** The bootstraps of this class work only on an event loop that was built from this factory. */
@@ -77,11 +86,16 @@ public final class Transports {
                 && epollChannel.tcpInfo().lastAckRecv() < periodMs;
     }
 
-    /** Returns how many segments the connection has retransmitted. It is always 0 on NIO. */
+    /**
+     * Returns how many segments the connection has retransmitted, without those that the peer reported as duplicates:
+     * TCP also repeats a segment when a busy receiver delays its acknowledgement. It is always 0 on NIO.
+     */
     public static long getRetransmitCount(Channel channel) {
-        return channel instanceof EpollSocketChannel epollChannel && channel.isOpen()
-                ? epollChannel.tcpInfo().totalRetrans()
-                : 0;
+        if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) {
+            return 0;
+        }
+        ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+        return info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET);
     }
 
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */
