@@ -20,7 +20,7 @@ final class ChangeTree {
 
     private final boolean leaf;
     /** Ascending. In an inner node, a lower bound of each child's times. */
-    private long[] times = NO_VALUES;
+    private long[] changeTimesS = NO_VALUES;
     /** The change at each time, or the sum of each child. */
     private long[] sums = NO_VALUES;
     /** Of each child, the greatest sum of the changes before one of its times. */
@@ -57,7 +57,7 @@ final class ChangeTree {
     }
 
     long getFirstTimeS() {
-        return times[0];
+        return changeTimesS[0];
     }
 
     long getFirstChange() {
@@ -85,11 +85,11 @@ final class ChangeTree {
 
     /** Moves {@code cursor} over the changes before {@code endS}. All times of this node are below {@code boundS}. */
     void advanceCursor(Cursor cursor, long startS, long endS, long boundS) {
-        for (int index = 0; index < size && times[index] < endS; index++) {
-            long nextS = leaf ? times[index] + 1 : index + 1 < size ? times[index + 1] : boundS;
+        for (int index = 0; index < size && changeTimesS[index] < endS; index++) {
+            long nextS = leaf ? changeTimesS[index] + 1 : index + 1 < size ? changeTimesS[index + 1] : boundS;
             if (nextS - 1 <= startS) {
                 cursor.load += sums[index];
-            } else if (times[index] > startS && nextS <= endS) {
+            } else if (changeTimesS[index] > startS && nextS <= endS) {
                 cursor.peak = Math.max(cursor.peak, leaf ? cursor.load : cursor.load + peaks[index]);
                 cursor.load += sums[index];
             } else {
@@ -100,15 +100,15 @@ final class ChangeTree {
 
     private void addToSubtree(long timeS, long change) {
         dirty = true;
-        int index = Arrays.binarySearch(times, 0, size, timeS);
+        int index = Arrays.binarySearch(changeTimesS, 0, size, timeS);
         if (!leaf) {
             index = index >= 0 ? index : Math.max(0, -index - 2);
-            times[index] = Math.min(times[index], timeS);
+            changeTimesS[index] = Math.min(changeTimesS[index], timeS);
             children[index].addToSubtree(timeS, change);
             rebalanceChild(index);
         } else if (index < 0) {
             moveTail(-index - 1, 1);
-            times[-index - 1] = timeS;
+            changeTimesS[-index - 1] = timeS;
             sums[-index - 1] = change;
         } else {
             sums[index] += change;
@@ -142,7 +142,7 @@ final class ChangeTree {
 
     private void insertChild(int index, ChangeTree child) {
         moveTail(index, 1);
-        times[index] = child.times[0];
+        changeTimesS[index] = child.changeTimesS[0];
         children[index] = child;
     }
 
@@ -162,7 +162,7 @@ final class ChangeTree {
     }
 
     private void copyElements(ChangeTree source, int sourceIndex, int index, int count) {
-        System.arraycopy(source.times, sourceIndex, times, index, count);
+        System.arraycopy(source.changeTimesS, sourceIndex, changeTimesS, index, count);
         System.arraycopy(source.sums, sourceIndex, sums, index, count);
         if (!leaf) {
             System.arraycopy(source.peaks, sourceIndex, peaks, index, count);
@@ -172,12 +172,12 @@ final class ChangeTree {
 
     private void setSize(int newSize) {
         size = newSize;
-        if (size > times.length || size + 2 * GROWTH < times.length) {
-            times = Arrays.copyOf(times, size + GROWTH);
-            sums = Arrays.copyOf(sums, times.length);
+        if (size > changeTimesS.length || size + 2 * GROWTH < changeTimesS.length) {
+            changeTimesS = Arrays.copyOf(changeTimesS, size + GROWTH);
+            sums = Arrays.copyOf(sums, changeTimesS.length);
             if (!leaf) {
-                peaks = Arrays.copyOf(peaks, times.length);
-                children = Arrays.copyOf(children, times.length);
+                peaks = Arrays.copyOf(peaks, changeTimesS.length);
+                children = Arrays.copyOf(children, changeTimesS.length);
             }
         }
     }
