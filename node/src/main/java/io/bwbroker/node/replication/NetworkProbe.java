@@ -15,6 +15,6 @@ public interface NetworkProbe {
     /** Makes a follower send one probe to each of {@code neighbours}, and stop connecting to the others. */
     void probeNeighbours(BitSet neighbours);
 
-    /** Returns how many segments the current connection to a member has retransmitted, or 0 if that is unknown. */
+    /** Returns how many segments the current connection to a member has lost and retransmitted, or 0 if that is unknown. */
     long getRetransmitCount(int memberIndex);
 }
