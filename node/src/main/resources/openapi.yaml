@@ -1024,7 +1024,7 @@ components:
       additionalProperties: false
       required:
         [id, initiator, responder, created_at, currency, agreed, accounts, difference_count, differences,
-         in_flight_count, in_flight, unexamined_bucket_count, signed_content, signatures]
+         in_flight_count, in_flight, unexamined_bucket_count, findings, signed_content, signatures]
       properties:
         id: {type: string}
         initiator: {type: string}
@@ -1033,16 +1033,17 @@ components:
         to: {$ref: "#/components/schemas/Time"}
         created_at: {$ref: "#/components/schemas/Time"}
         currency: {type: string}
-        agreed: {type: boolean, description: "No difference, no unexamined bucket, and equal totals."}
+        agreed: {type: boolean, description: "Equal totals, and no difference, unexamined bucket, stalled hold or pending credit."}
         accounts:
           type: array
           items: {$ref: "#/components/schemas/BorderFigures"}
           description: "The charges and credits in each direction, without those in flight."
         difference_count: {type: integer, format: int64}
-        differences: {type: array, items: {$ref: "#/components/schemas/BorderFigures"}, description: "Up to 200 KiB."}
+        differences: {type: array, items: {$ref: "#/components/schemas/BorderFigures"}, description: "Up to 184 KiB."}
         in_flight_count: {type: integer, format: int64}
         in_flight: {type: array, items: {$ref: "#/components/schemas/BorderFigures"}, description: "Up to 16 KiB."}
         unexamined_bucket_count: {type: integer, description: "Above 0 if too much differs to compare in one run."}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
         signed_content: {type: string, description: "Base64 of the serialized Statement of reconcile.proto."}
         signatures: {type: array, items: {$ref: "#/components/schemas/StatementSignature"}}
     BorderFigures:
@@ -1062,7 +1063,30 @@ components:
       properties:
         domain: {type: string}
         count: {type: integer, format: int64}
-        micros: {type: integer, format: int64}
+        micros: {type: number, description: "A whole number, which can exceed 64 bits."}
+    Finding:
+      type: object
+      additionalProperties: false
+      description: What the reporter's own records show about its neighbour's conduct.
+      required: [type, reporter, neighbour, count, reservations]
+      properties:
+        type: {type: string, enum: [stalled_hold, pending_credit, late_charge, late_release]}
+        reporter: {type: string}
+        neighbour: {type: string}
+        count: {type: integer, format: int64}
+        reservations:
+          type: array
+          items: {$ref: "#/components/schemas/FindingReservation"}
+          description: Up to 10 KiB for all of one reporter's findings.
+    FindingReservation:
+      type: object
+      additionalProperties: false
+      required: [reservation_id, delay_s]
+      properties:
+        reservation_id: {type: string}
+        delay_s: {type: integer, format: int64}
+        mbps: {type: integer, format: int64, description: Of a stalled hold or a pending credit.}
+        micros: {type: integer, format: int64, description: "The charge or credit on this border, otherwise."}
     StatementSignature:
       type: object
       additionalProperties: false

@@ -30,6 +30,10 @@ final class ReconcileReport {
                 output.println(Formats.escapeControlCharacters(pair) + " differ:");
                 printDifferences(statement, output);
             }
+            statement
+                    .path("findings")
+                    .forEach(finding ->
+                            printFinding(finding, statement.path("currency").asText(), output));
             chargeCount += countEntries(statement, "charge");
             creditCount += countEntries(statement, "credit");
             inFlightCount += statement.path("in_flight_count").asLong();
@@ -60,7 +64,9 @@ final class ReconcileReport {
                     formatParty(difference.path("upstream"), currency),
                     formatParty(difference.path("downstream"), currency));
         }
-        table.print(output, "  ");
+        if (!statement.path("differences").isEmpty()) {
+            table.print(output, "  ");
+        }
         long unlistedCount = statement.path("difference_count").asLong()
                 - statement.path("differences").size()
                 + statement.path("unexamined_bucket_count").asLong();
@@ -69,9 +75,33 @@ final class ReconcileReport {
         }
     }
 
+    private static void printFinding(JsonNode finding, String currency, PrintWriter output) {
+        String type = finding.path("type").asText();
+        String description = switch (type) {
+            case "stalled_hold" -> "holds that it has left unresolved";
+            case "pending_credit" -> "releases that it has not acknowledged";
+            case "late_charge" -> "commits long after their billing time, as after an outage or a restore";
+            case "late_release" -> "releases that it has dated later than it was asked to, as after an outage";
+            default -> type;
+        };
+        output.println(Formats.escapeControlCharacters(finding.path("reporter").asText() + " reports of "
+                + finding.path("neighbour").asText() + ": " + description + " ("
+                + finding.path("count").asLong() + "):"));
+        TextTable table = new TextTable("RESERVATION", "DELAY", "VALUE");
+        for (JsonNode reservation : finding.path("reservations")) {
+            table.addRow(
+                    reservation.path("reservation_id").asText(),
+                    reservation.path("delay_s").asLong() + " s",
+                    reservation.has("mbps")
+                            ? reservation.path("mbps").asLong() + " Mbps"
+                            : Formats.formatMoney(reservation.path("micros").asLong(), currency));
+        }
+        table.print(output, "  ");
+    }
+
     private static String formatParty(JsonNode party, String currency) {
         long entryCount = party.path("count").asLong();
-        String amount = Formats.formatMoney(party.path("micros").asLong(), currency);
+        String amount = Formats.formatMoney(party.path("micros").bigIntegerValue(), currency);
         return party.path("domain").asText() + ": "
                 + (entryCount == 0 ? "none" : entryCount == 1 ? amount : amount + " in " + entryCount + " entries");
     }

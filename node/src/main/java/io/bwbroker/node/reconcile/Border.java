@@ -7,6 +7,7 @@ import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Proposal;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -66,6 +67,12 @@ record Border(Proposal proposal, boolean initiator) {
     /** Visits the shared entries of the period that follow {@code start}, and returns the end of the ledgers. */
     LedgerPosition scanEntries(
             LocalDomain.LedgerSnapshot snapshot, LedgerPosition start, Consumer<BorderEntry> visitor) {
+        return scanEntries(snapshot, start, (entry, _) -> visitor.accept(entry));
+    }
+
+    /** {@code visitor} also receives the local entry, which must not be revealed. */
+    LedgerPosition scanEntries(
+            LocalDomain.LedgerSnapshot snapshot, LedgerPosition start, BiConsumer<BorderEntry, LedgerEntry> visitor) {
         History history = new History(snapshot.rows());
         Projection charges = new Projection(false, start.chargeSeq(), snapshot.timeMs(), visitor);
         Projection credits = new Projection(true, start.creditSeq(), snapshot.timeMs(), visitor);
@@ -77,10 +84,10 @@ record Border(Proposal proposal, boolean initiator) {
     private final class Projection implements Predicate<LedgerEntry> {
         private final boolean credit;
         private final long recentTimeMs;
-        private final Consumer<BorderEntry> visitor;
+        private final BiConsumer<BorderEntry, LedgerEntry> visitor;
         private long lastSeq;
 
-        Projection(boolean credit, long lastSeq, long nowMs, Consumer<BorderEntry> visitor) {
+        Projection(boolean credit, long lastSeq, long nowMs, BiConsumer<BorderEntry, LedgerEntry> visitor) {
             this.credit = credit;
             this.lastSeq = lastSeq;
             this.recentTimeMs = nowMs - MAX_RELEASE_DELAY.toMillis();
@@ -93,13 +100,16 @@ record Border(Proposal proposal, boolean initiator) {
             boolean localIsUpstream = entry.getDownstreamDomain().equals(getNeighbourId());
             long billingTimeS = localIsUpstream ? Billing.getDownstreamBillingTimeS(entry) : entry.getBillingTimeS();
             if (isInPeriod(billingTimeS) && isShared(entry)) {
-                visitor.accept(BorderEntry.newBuilder()
-                        .setAccount(getAccount(credit, localIsUpstream))
-                        .setReservationId(entry.getReservationId())
-                        .setMicros(entry.getDownstreamMicros() + (localIsUpstream ? 0 : entry.getAmountMicros()))
-                        .setBillingTimeS(billingTimeS)
-                        .setRecent(credit && entry.getTimeMs() > recentTimeMs)
-                        .build());
+                visitor.accept(
+                        BorderEntry.newBuilder()
+                                .setAccount(getAccount(credit, localIsUpstream))
+                                .setReservationId(entry.getReservationId())
+                                .setMicros(
+                                        entry.getDownstreamMicros() + (localIsUpstream ? 0 : entry.getAmountMicros()))
+                                .setBillingTimeS(billingTimeS)
+                                .setRecent(credit && entry.getTimeMs() > recentTimeMs)
+                                .build(),
+                        entry);
             }
             return true;
         }

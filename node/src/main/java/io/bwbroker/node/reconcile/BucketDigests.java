@@ -6,10 +6,13 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.LedgerSummary;
+import io.bwbroker.proto.reconcile.Total;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -32,7 +35,7 @@ final class BucketDigests {
     private final long[] digests = new long[BUCKET_COUNT];
     private final int[] entryCounts = new int[BUCKET_COUNT];
     private final long[] accountCounts = new long[ACCOUNT_COUNT];
-    private final long[] accountMicros = new long[ACCOUNT_COUNT];
+    private final List<BigInteger> accountMicros = new ArrayList<>(Collections.nCopies(ACCOUNT_COUNT, BigInteger.ZERO));
     private final ByteBuffer fingerprintInput = ByteBuffer.allocate(4 * Long.BYTES);
 
     static int getBucketIndex(BorderEntry entry) {
@@ -58,13 +61,16 @@ final class BucketDigests {
                 FINGERPRINT.hashBytes(fingerprintInput.array()).asLong();
         entryCounts[getBucketIndex(idHash)]++;
         accountCounts[account]++;
-        accountMicros[account] = Math.addExact(accountMicros[account], entry.getMicros());
+        accountMicros.set(account, accountMicros.get(account).add(BigInteger.valueOf(entry.getMicros())));
     }
 
     LedgerSummary createSummary() {
         LedgerSummary.Builder summary = LedgerSummary.newBuilder();
         for (int account = 0; account < ACCOUNT_COUNT; account++) {
-            summary.addAccountCounts(accountCounts[account]).addAccountMicros(accountMicros[account]);
+            Total total = Totals.createTotal(accountCounts[account], accountMicros.get(account));
+            summary.addAccountCounts(total.getCount())
+                    .addAccountMicros(total.getMicros())
+                    .addAccountMicrosCarries(total.getMicrosCarry());
         }
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
             if (entryCounts[bucket] > 0) {
@@ -106,6 +112,8 @@ final class BucketDigests {
         checkMessage(
                 summary.getAccountCountsCount() == ACCOUNT_COUNT
                         && summary.getAccountMicrosCount() == ACCOUNT_COUNT
+                        && (summary.getAccountMicrosCarriesCount() == 0
+                                || summary.getAccountMicrosCarriesCount() == ACCOUNT_COUNT)
                         && summary.getEntryCountsCount() == bucketCount
                         && summary.getDigestsCount() == bucketCount,
                 "the lists of the summary have wrong lengths");

@@ -3,6 +3,7 @@ package io.bwbroker.node.reconcile;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Mismatch;
 import io.bwbroker.proto.reconcile.Total;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -71,9 +72,10 @@ record EntryComparison(EntryKey key, List<BorderEntry> localEntries, List<Border
     }
 
     private static Total sumEntries(List<BorderEntry> entries) {
-        return Total.newBuilder()
-                .setCount(entries.size())
-                .setMicros(entries.stream().mapToLong(BorderEntry::getMicros).sum())
-                .build();
+        return Totals.createTotal(
+                entries.size(),
+                entries.stream()
+                        .map(entry -> BigInteger.valueOf(entry.getMicros()))
+                        .reduce(BigInteger.ZERO, BigInteger::add));
     }
 }

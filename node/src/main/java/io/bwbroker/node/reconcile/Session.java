@@ -61,8 +61,15 @@ record Session(LocalDomain domain, Border border, Channel channel) {
 
     private Statement compareLedgers(LedgerSnapshot snapshot) {
         BucketDigests digests = new BucketDigests();
-        LedgerPosition position = border.scanEntries(snapshot, LedgerPosition.START, digests::addEntry);
-        LedgerSummary local = digests.createSummary();
+        Findings findings = new Findings(border);
+        findings.examineUnfinished(snapshot);
+        LedgerPosition position = border.scanEntries(snapshot, LedgerPosition.START, (entry, localEntry) -> {
+            digests.addEntry(entry);
+            findings.examineEntry(entry, localEntry);
+        });
+        LedgerSummary local = digests.createSummary().toBuilder()
+                .setFindings(findings.createList().toByteString())
+                .build();
         LedgerSummary neighbour = exchangeMessages(ReconcileMessage.newBuilder().setSummary(local))
                 .getSummary();
         BucketDigests.Plan plan = digests.planPages(neighbour);
@@ -115,7 +122,7 @@ record Session(LocalDomain domain, Border border, Channel channel) {
         }
     }
 
-    private static boolean isValidReservationId(String reservationId) {
+    static boolean isValidReservationId(String reservationId) {
         String[] parts = reservationId.split("/", 3);
         return parts.length == 3
                 && Identifiers.isValidName(parts[0])

@@ -3,6 +3,8 @@ package io.bwbroker.node.reconcile;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.node.api.json.Json;
 import io.bwbroker.proto.reconcile.Account;
+import io.bwbroker.proto.reconcile.Finding;
+import io.bwbroker.proto.reconcile.FindingList;
 import io.bwbroker.proto.reconcile.Mismatch;
 import io.bwbroker.proto.reconcile.PartySignature;
 import io.bwbroker.proto.reconcile.Proposal;
@@ -44,6 +46,7 @@ final class StatementDocuments {
         json.writeNumberField("in_flight_count", statement.getInFlightCount());
         writeMismatches(json, "in_flight", proposal, statement.getInFlightEntriesList());
         json.writeNumberField("unexamined_bucket_count", statement.getUnexaminedBucketCount());
+        writeFindings(json, statement);
         json.writeBinaryField("signed_content", signedStatement.getStatement().toByteArray());
         Json.writeObjects(
                 json,
@@ -52,6 +55,46 @@ final class StatementDocuments {
                         Map.entry(proposal.getInitiator(), signedStatement.getInitiator()),
                         Map.entry(proposal.getResponder(), signedStatement.getResponder())),
                 StatementDocuments::writeSignature);
+    }
+
+    private static void writeFindings(JsonGenerator json, Statement statement) throws IOException {
+        Proposal proposal = statement.getProposal();
+        json.writeArrayFieldStart("findings");
+        writeFindings(json, proposal.getInitiator(), proposal.getResponder(), statement.getInitiatorFindings());
+        writeFindings(json, proposal.getResponder(), proposal.getInitiator(), statement.getResponderFindings());
+        json.writeEndArray();
+    }
+
+    private static void writeFindings(JsonGenerator json, String reporterId, String neighbourId, FindingList list)
+            throws IOException {
+        for (int typeValue = 0; typeValue < list.getCountsCount(); typeValue++) {
+            Finding.Type type = Finding.Type.forNumber(typeValue);
+            if (list.getCounts(typeValue) > 0) {
+                json.writeStartObject();
+                json.writeStringField("type", type.name().toLowerCase(Locale.ROOT));
+                json.writeStringField("reporter", reporterId);
+                json.writeStringField("neighbour", neighbourId);
+                json.writeNumberField("count", list.getCounts(typeValue));
+                Json.writeObjects(
+                        json,
+                        "reservations",
+                        list.getFindingsList().stream()
+                                .filter(finding -> finding.getType() == type)
+                                .toList(),
+                        StatementDocuments::writeFinding);
+                json.writeEndObject();
+            }
+        }
+    }
+
+    private static void writeFinding(JsonGenerator json, Finding finding) throws IOException {
+        json.writeStringField("reservation_id", finding.getReservationId());
+        json.writeNumberField("delay_s", finding.getDelayS());
+        if (finding.getMbps() > 0) {
+            json.writeNumberField("mbps", finding.getMbps());
+        } else {
+            json.writeNumberField("micros", finding.getMicros());
+        }
     }
 
     private static void writeMismatches(JsonGenerator json, String name, Proposal proposal, List<Mismatch> mismatches)
@@ -76,7 +119,7 @@ final class StatementDocuments {
         json.writeObjectFieldStart(name);
         json.writeStringField("domain", domainId);
         json.writeNumberField("count", total.getCount());
-        json.writeNumberField("micros", total.getMicros());
+        json.writeNumberField("micros", Totals.getMicros(total));
         json.writeEndObject();
     }
 

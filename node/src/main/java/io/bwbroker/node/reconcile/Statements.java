@@ -3,6 +3,7 @@ package io.bwbroker.node.reconcile;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.bwbroker.proto.reconcile.AccountTotals;
 import io.bwbroker.proto.reconcile.LedgerSummary;
 import io.bwbroker.proto.reconcile.Mismatch;
@@ -17,8 +18,8 @@ final class Statements {
     static final String NAME_PREFIX = "reconciliation/";
 
     private static final String FORMAT = "bwbroker reconciliation statement 1";
-    /** Together with two signatures, these limits keep a statement below the 256 KiB of a document. */
-    private static final int MAX_DIFFERENCE_BYTES = 200 << 10;
+    /** Together with two signatures and two lists of findings, these limits keep a statement below the 256 KiB of a document. */
+    private static final int MAX_DIFFERENCE_BYTES = 184 << 10;
 
     private static final int MAX_IN_FLIGHT_BYTES = 16 << 10;
 
@@ -33,6 +34,11 @@ final class Statements {
                     .setAccountValue(account)
                     .setInitiator(getTotal(initiator, account))
                     .setResponder(getTotal(responder, account)));
+        }
+        if (!initiator.getFindings().isEmpty() && !responder.getFindings().isEmpty()) {
+            statement
+                    .setInitiatorFindings(Findings.decodeList(initiator.getFindings()))
+                    .setResponderFindings(Findings.decodeList(responder.getFindings()));
         }
         return statement;
     }
@@ -54,31 +60,33 @@ final class Statements {
         return Total.newBuilder()
                 .setCount(summary.getAccountCounts(account))
                 .setMicros(summary.getAccountMicros(account))
+                .setMicrosCarry(
+                        summary.getAccountMicrosCarriesCount() == 0 ? 0 : summary.getAccountMicrosCarries(account))
                 .build();
     }
 
     private static Total subtractTotal(Total total, Total part) {
-        return Total.newBuilder()
-                .setCount(total.getCount() - part.getCount())
-                .setMicros(total.getMicros() - part.getMicros())
-                .build();
+        return Totals.createTotal(
+                total.getCount() - part.getCount(), Totals.getMicros(total).subtract(Totals.getMicros(part)));
     }
 
-    private static List<Mismatch> limitSize(List<Mismatch> mismatches, int maxBytes) {
+    /** Returns the longest prefix that takes at most {@code maxBytes} in a repeated field. */
+    static <T extends MessageLite> List<T> limitSize(List<T> messages, int maxBytes) {
         int byteCount = 0;
-        for (int index = 0; index < mismatches.size(); index++) {
-            byteCount +=
-                    CodedOutputStream.computeMessageSize(Statement.DIFFERENCES_FIELD_NUMBER, mismatches.get(index));
+        for (int index = 0; index < messages.size(); index++) {
+            byteCount += CodedOutputStream.computeMessageSize(Statement.DIFFERENCES_FIELD_NUMBER, messages.get(index));
             if (byteCount > maxBytes) {
-                return mismatches.subList(0, index);
+                return messages.subList(0, index);
             }
         }
-        return mismatches;
+        return messages;
     }
 
     static boolean isAgreed(Statement statement) {
         return statement.getDifferenceCount() == 0
                 && statement.getUnexaminedBucketCount() == 0
+                && !Findings.hasFailure(statement.getInitiatorFindings())
+                && !Findings.hasFailure(statement.getResponderFindings())
                 && statement.getAccountsList().stream()
                         .allMatch(totals -> totals.getInitiator().equals(totals.getResponder()));
     }

@@ -7,16 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.Limits;
 import io.bwbroker.core.ledger.History;
 import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.node.api.json.Json;
 import io.bwbroker.node.security.Signatures;
 import io.bwbroker.node.storage.TestStateThread;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
+import io.bwbroker.proto.reconcile.Finding;
 import io.bwbroker.proto.reconcile.InFlightClaim;
 import io.bwbroker.proto.reconcile.Mismatch;
 import io.bwbroker.proto.reconcile.PartySignature;
@@ -24,7 +27,9 @@ import io.bwbroker.proto.reconcile.Proposal;
 import io.bwbroker.proto.reconcile.ReconcileMessage;
 import io.bwbroker.proto.reconcile.SignedStatement;
 import io.bwbroker.proto.reconcile.Statement;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,17 +171,135 @@ class ReconcilerTest {
     }
 
     @Test
-    void creditWhoseReleaseHasNotArrivedIsInFlightUntilItIsOld() throws IOException {
-        reserve("stalled", "a", "c");
-        federation.signalLoss = (_, signal) -> signal.getType() == Signal.Type.RELEASE;
+    void creditWhoseAcknowledgementHasNotArrivedIsInFlightUntilItIsOld() throws IOException {
+        reserve("stalled", "a", "b");
+        federation.signalLoss = (_, signal) -> signal.getType() == Signal.Type.RELEASED;
         federation.release(CUSTOMER, "stalled", "a");
-        awaitEntry("a", Table.CREDIT, 1);
+        awaitEntry("b", Table.CREDIT, 1);
         Statement statement = federation.reconcile("a", "b");
         assertThat(Statements.isAgreed(statement)).isTrue();
         assertThat(statement.getInFlightCount()).isOne();
 
         federation.clockOffsetMs = Border.MAX_RELEASE_DELAY.toMillis();
         assertThat(federation.reconcile("a", "b").getDifferenceCount()).isOne();
+    }
+
+    @Test
+    void releaseThatNeverCrossesIsAFindingAndThenALateRelease() throws IOException {
+        reserve("stalled", "a", "b");
+        federation.signalLoss = (_, signal) -> signal.getType() == Signal.Type.RELEASE;
+        federation.release(CUSTOMER, "stalled", "a");
+        assertThat(federation.reconcile("a", "b")).matches(Statements::isAgreed);
+
+        federation.clockOffsetMs = 900_000;
+        Statement statement = federation.reconcile("b", "a");
+        assertThat(Statements.isAgreed(statement)).isFalse();
+        assertThat(statement.getResponderFindings().getFindingsList())
+                .containsExactly(createFinding(Finding.Type.PENDING_CREDIT, 900)
+                        .setMbps(1000)
+                        .build());
+
+        federation.signalLoss = (_, _) -> false;
+        awaitEntry("a", Table.CREDIT, 1);
+        statement = federation.reconcile("a", "b");
+        assertThat(Statements.isAgreed(statement)).isTrue();
+        assertThat(statement.getInitiatorFindings().getFindingsList())
+                .containsExactly(createFinding(Finding.Type.LATE_RELEASE, 900)
+                        .setMicros(750)
+                        .build());
+    }
+
+    @Test
+    void withheldCommitIsAStalledHoldAndThenALateCharge() throws IOException {
+        federation.signalLoss = (_, signal) -> signal.getType() == Signal.Type.COMMIT;
+        federation.reserve(CUSTOMER, "stalled", "a", "b");
+        awaitEntry("a", Table.CHARGE, 1);
+
+        federation.clockOffsetMs = 900_000;
+        Statement statement = federation.reconcile("a", "b");
+        assertThat(Statements.isAgreed(statement)).isFalse();
+        assertThat(statement.getResponderFindings().getFindingsList())
+                .containsExactly(createFinding(Finding.Type.STALLED_HOLD, 900)
+                        .setMbps(1000)
+                        .build());
+
+        federation.signalLoss = (_, _) -> false;
+        awaitEntry("b", Table.CHARGE, 1);
+        statement = federation.reconcile("a", "b");
+        assertThat(Statements.isAgreed(statement)).isTrue();
+        assertThat(statement.getResponderFindings().getFindingsList())
+                .containsExactly(createFinding(Finding.Type.LATE_CHARGE, 900)
+                        .setMicros(1100)
+                        .build());
+    }
+
+    private static Finding.Builder createFinding(Finding.Type type, long delayS) {
+        return Finding.newBuilder()
+                .setType(type)
+                .setReservationId("a/jelvane/stalled")
+                .setDelayS(delayS);
+    }
+
+    /** b drops its hold, as if it had voted both ways, and then acknowledges the commit all the same. */
+    @Test
+    void acknowledgementWithoutCommitIsAMissingCharge() throws IOException {
+        CompletableFuture<Signal> commit = new CompletableFuture<>();
+        federation.signalLoss = (_, signal) -> {
+            if (signal.getType() == Signal.Type.COMMIT) {
+                commit.complete(signal);
+            }
+            return commit.isDone();
+        };
+        CompletableFuture<?> reply = federation.reserve(CUSTOMER, "r", "a", "b");
+        Signal.Builder forged =
+                Signal.newBuilder().setAttempt(awaitResult(commit).getAttempt());
+        federation.runAndWait(() -> {
+            federation
+                    .getDomain("b")
+                    .broker
+                    .onSignal("a", forged.setType(Signal.Type.ABORT).build());
+            federation
+                    .getDomain("a")
+                    .broker
+                    .onSignal("b", forged.setType(Signal.Type.COMMITTED).build());
+        });
+        awaitResult(reply);
+
+        assertThat(federation.reconcile("a", "b").getDifferencesList())
+                .extracting(
+                        Mismatch::getReservationId,
+                        Mismatch::getType,
+                        mismatch -> mismatch.getResponder().getCount())
+                .containsExactly(tuple("a/jelvane/r", Mismatch.Type.MISSING, 0L));
+    }
+
+    @Test
+    void sumsAmountsBeyond64Bits() throws IOException {
+        for (String domainId : List.of("a", "b")) {
+            federation.writeCharges(domainId, 100);
+            for (int seq = 1; seq <= 100; seq++) {
+                federation.changeEntry(
+                        domainId,
+                        Table.CHARGE,
+                        seq,
+                        entry -> entry.toBuilder()
+                                .setAmountMicros(0)
+                                .setDownstreamMicros(Limits.MAX_PRICE_MICROS)
+                                .build());
+            }
+        }
+
+        SignedStatement signed = federation.reconcileSigned(createProposal("a", "b"));
+
+        assertThat(Statement.parseFrom(signed.getStatement())).matches(Statements::isAgreed);
+        ByteArrayOutputStream document = new ByteArrayOutputStream();
+        try (JsonGenerator json = Json.createGenerator(document)) {
+            json.writeStartObject();
+            StatementDocuments.writeStatement(json, signed);
+            json.writeEndObject();
+        }
+        assertThat(document.toString(StandardCharsets.UTF_8))
+                .contains("\"count\":100,\"micros\":10000000000000000000}");
     }
 
     @Test

@@ -131,7 +131,7 @@ final class TestDomain extends SimulatedEnvironment implements Neighbours {
 
     @Override
     public long getMonotonicMs() {
-        return System.nanoTime() / 1_000_000;
+        return System.nanoTime() / 1_000_000 + federation.clockOffsetMs;
     }
 
     @Override

@@ -1,0 +1,129 @@
+package io.bwbroker.node.reconcile;
+
+import static io.bwbroker.node.reconcile.ReconciliationException.checkMessage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
+import io.bwbroker.node.storage.StoreSnapshot;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.reconcile.BorderEntry;
+import io.bwbroker.proto.reconcile.Finding;
+import io.bwbroker.proto.reconcile.FindingList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Collects what one party's own records show about its neighbour's conduct in the period. */
+final class Findings {
+    private static final Duration MAX_HOLD_AGE = Duration.ofMinutes(1);
+    private static final Duration MAX_COMMIT_DELAY = Duration.ofMinutes(10);
+    private static final int TYPE_COUNT = Finding.Type.values().length - 1;
+    private static final int MAX_NAMED_COUNT_PER_TYPE = 50;
+    private static final int MAX_FINDING_BYTES = 10 << 10;
+    private static final int MAX_LIST_BYTES = MAX_FINDING_BYTES + 64;
+
+    private final Border border;
+    private final long[] counts = new long[TYPE_COUNT];
+    private final List<Finding> findings = new ArrayList<>();
+
+    Findings(Border border) {
+        this.border = border;
+    }
+
+    /** The other two types can be honest after an outage, and leave nothing to be done. */
+    static boolean hasFailure(FindingList list) {
+        return list.getCountsCount() > 0
+                && (list.getCounts(Finding.Type.STALLED_HOLD_VALUE) > 0
+                        || list.getCounts(Finding.Type.PENDING_CREDIT_VALUE) > 0);
+    }
+
+    static FindingList decodeList(ByteString content) {
+        checkMessage(content.size() <= MAX_LIST_BYTES, "the findings are too large");
+        FindingList list;
+        try {
+            list = DiscardUnknownFieldsParser.wrap(FindingList.parser()).parseFrom(content);
+        } catch (InvalidProtocolBufferException e) {
+            list = FindingList.getDefaultInstance();
+        }
+        checkMessage(
+                list.getCountsCount() == TYPE_COUNT
+                        && list.getFindingsList().stream()
+                                .allMatch(finding -> Session.isValidReservationId(finding.getReservationId())),
+                "the findings are malformed");
+        return list;
+    }
+
+    void examineUnfinished(LedgerSnapshot snapshot) {
+        StoreSnapshot rows = snapshot.rows();
+        long nowS = snapshot.timeMs() / 1000;
+        rows.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
+            long ageS = nowS - hold.getDecision().getTimeMs() / 1000;
+            if (hold.getUpstreamDomain().equals(border.getNeighbourId())
+                    && border.isInPeriod(hold.getBillingTimeS())
+                    && ageS > MAX_HOLD_AGE.toSeconds()) {
+                addFinding(Finding.Type.STALLED_HOLD, hold, ageS);
+            }
+            return true;
+        });
+        rows.scan(Table.PENDING_CREDIT.getFirstKey(), Table.PENDING_CREDIT.getEndKey(), Hold.parser(), hold -> {
+            if (hold.getDownstreamDomain().equals(border.getNeighbourId())) {
+                Segment segment = rows.get(Table.SEGMENT.createKey(hold.getAttempt()), Segment.parser());
+                long releasedAtS = Objects.requireNonNull(segment).getReleasedAtS();
+                if (border.isInPeriod(releasedAtS) && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
+                    addFinding(Finding.Type.PENDING_CREDIT, hold, nowS - releasedAtS);
+                }
+            }
+            return true;
+        });
+    }
+
+    void examineEntry(BorderEntry entry, LedgerEntry localEntry) {
+        boolean localIsUpstream = localEntry.getDownstreamDomain().equals(border.getNeighbourId());
+        long commitDelayS = localEntry.getTimeMs() / 1000 - localEntry.getBillingTimeS();
+        long releaseDelayS = entry.getBillingTimeS() - localEntry.getBillingTimeS();
+        if (!Border.isCredit(entry.getAccount()) && !localIsUpstream && commitDelayS > MAX_COMMIT_DELAY.toSeconds()) {
+            addFinding(Finding.Type.LATE_CHARGE, entry, commitDelayS);
+        } else if (releaseDelayS > 0) {
+            addFinding(Finding.Type.LATE_RELEASE, entry, releaseDelayS);
+        }
+    }
+
+    FindingList createList() {
+        findings.sort(Comparator.comparing(Finding::getType));
+        FindingList.Builder list =
+                FindingList.newBuilder().addAllFindings(Statements.limitSize(findings, MAX_FINDING_BYTES));
+        for (long count : counts) {
+            list.addCounts(count);
+        }
+        return list.build();
+    }
+
+    private void addFinding(Finding.Type type, Hold hold, long delayS) {
+        addFinding(Finding.newBuilder()
+                .setType(type)
+                .setReservationId(hold.getAllocation().getReservationId())
+                .setDelayS(delayS)
+                .setMbps(hold.getAllocation().getMbps()));
+    }
+
+    private void addFinding(Finding.Type type, BorderEntry entry, long delayS) {
+        addFinding(Finding.newBuilder()
+                .setType(type)
+                .setReservationId(entry.getReservationId())
+                .setDelayS(delayS)
+                .setMicros(entry.getMicros()));
+    }
+
+    private void addFinding(Finding.Builder finding) {
+        if (++counts[finding.getTypeValue()] <= MAX_NAMED_COUNT_PER_TYPE) {
+            findings.add(finding.build());
+        }
+    }
+}
