@@ -7,6 +7,7 @@ import io.bwbroker.core.origin.Calls;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
@@ -20,11 +21,13 @@ import io.bwbroker.core.store.MemoryStore;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,6 +49,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             RollbackGuard guard,
             Participant participant,
             CustomerHandler customers,
+            GroupHandler groups,
             OperatorHandler operators) {}
 
     /** How long a new leader waits for the evidence of a neighbour. The standby connections of a failover need one round trip. */
@@ -151,12 +155,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         }
         RollbackGuard guard = new RollbackGuard(context, this::restartHandlers);
         Coordinator coordinator = guard.getCoordinator();
+        CustomerHandler customers = new CustomerHandler(context, coordinator);
         leadership = new Leadership(
                 context,
                 new Calls(context),
                 guard,
                 coordinator.getParticipant(),
-                new CustomerHandler(context, coordinator),
+                customers,
+                new GroupHandler(context, coordinator, customers),
                 new OperatorHandler(context));
         runAsLeader(leader -> {
             leader.context.clockGuard().start();
@@ -246,6 +252,34 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleWitnessedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             leader.customers.quote(customer, request, call);
+        });
+    }
+
+    @Override
+    public void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.quoteRelease(customer, requestId, call);
+        });
+    }
+
+    @Override
+    public void reserveGroup(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Consumer<Reply<GroupStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            requests.keySet().forEach(requestId -> leader.guard.checkRequest(customer, requestId));
+            leader.groups.reserve(customer, groupId, requests, call);
+        });
+    }
+
+    @Override
+    public void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.groups.getGroup(customer, groupId, call);
         });
     }
 

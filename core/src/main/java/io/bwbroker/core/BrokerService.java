@@ -3,8 +3,10 @@ package io.bwbroker.core;
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,6 +26,18 @@ public interface BrokerService {
 
     /** Replies with what {@link #reserve} would give now: the phase is {@code CONFIRMED} or {@code REFUSED}. */
     void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with a {@code RELEASING} reservation that has the credits of a release at this time. It changes nothing. */
+    void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Confirms all of {@code requests}, which are by request ID, or none. Replies as {@link #reserve} does. */
+    void reserveGroup(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Consumer<Reply<GroupStatus>> callback);
+
+    void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback);
 
     /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
     void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);

@@ -24,6 +24,12 @@ public final class InvalidInputException extends RuntimeException {
         }
     }
 
+    /** Returns the same error for a field inside the element that {@code prefix} names. */
+    public InvalidInputException withPrefix(String prefix) {
+        return new InvalidInputException(
+                kind, prefix + field, String.valueOf(getMessage()).substring(field.length() + 2));
+    }
+
     public String getField() {
         return field;
     }

@@ -9,6 +9,11 @@ public final class Limits {
 
     public static final long MAX_PRICE_MICROS = 100_000_000_000_000_000L;
     public static final int MAX_PATH_DOMAINS = 64;
+    public static final int MAX_GROUP_SIZE = 256;
+
+    /** The rule that a refusal names if the cause lies in the other members of a group. */
+    public static final String GROUP_RULE = "group";
+
     public static final int MAX_REFUND_TIERS = 16;
     public static final int MAX_DETAIL_LENGTH = 512;
     public static final int MAX_DOCUMENT_BYTES = 256 << 10;

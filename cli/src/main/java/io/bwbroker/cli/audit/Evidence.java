@@ -134,7 +134,8 @@ final class Evidence {
         }
         if (credit != null && !after.progress().isAtLeast(Progress.RELEASING)) {
             reportViolation(violations, Promise.CHARGES, "has a credit, but the reservation was not released");
-        } else if (credit != null) {
+        } else if (credit != null && after.progress() == Progress.RELEASED) {
+            // Until then, the origin has only estimated the credits.
             long expectedMicros = after.creditsMicros().get(hopIndex);
             if (credit.amountMicros() != expectedMicros
                     || expectedMicros < 0

@@ -2,6 +2,7 @@ package io.bwbroker.core.admission;
 
 import io.bwbroker.core.Limits;
 import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.calendar.LinkRoom;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.routing.Topology;
 import io.bwbroker.proto.Admission;
@@ -56,15 +57,15 @@ public final class AdmissionControl {
         this.calendars = calendars;
     }
 
-    /** {@code horizonS} is the time before which the calendars are pruned. */
-    public Verdict evaluate(LocalAttempt local, long horizonS) {
+    /** {@code horizonS} is the time before which the calendars are pruned. The load of {@code replaced} counts as free. */
+    public Verdict evaluate(LocalAttempt local, long horizonS, @Nullable Allocation replaced) {
         Allocation.Builder allocation = local.createAllocation();
         Refusal.Builder refusal = collectOwnLinks(local, allocation);
         if (refusal == null) {
             refusal = checkPolicy(local, horizonS);
         }
         return refusal == null
-                ? checkPriceAndCapacity(local, allocation.build())
+                ? checkPriceAndCapacity(local, allocation.build(), replaced)
                 : new Verdict.Refused(refusal.build());
     }
 
@@ -153,7 +154,7 @@ public final class AdmissionControl {
                         .setScope(RefusalScopes.fromVariables(violation.variables()));
     }
 
-    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation) {
+    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation, @Nullable Allocation replaced) {
         long startS = allocation.getStartS();
         long endS = allocation.getEndS();
         boolean contended = false;
@@ -161,14 +162,8 @@ public final class AdmissionControl {
             LinkCalendar calendar = calendars.apply(linkId);
             if (!calendar.hasRoom(startS, endS, allocation.getMbps())) {
                 contended = true;
-                if (calendar.getUncommittedMbps(startS, endS) < allocation.getMbps()) {
-                    // The detail crosses domains, so it does not reveal the capacity or the load.
-                    String detail =
-                            "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
-                    return new Verdict.Refused(local.createRefusal(Refusal.Reason.CAPACITY, detail)
-                            .setLink(linkId)
-                            .addAllOtherFullLinks(listOtherFullLinks(local, linkId))
-                            .build());
+                if (getRoom(linkId, replaced).getUncommittedMbps(startS, endS) < allocation.getMbps()) {
+                    return new Verdict.Refused(refuseForCapacity(local, allocation, linkId, replaced));
                 }
             }
         }
@@ -187,15 +182,33 @@ public final class AdmissionControl {
                 .setUsageMicros(usageMicros.longValueExact())
                 .addAllRefundTiers(terms.getRefundTiersList())
                 .build();
-        return new Verdict.Admissible(allocation, offer, contended);
+        return new Verdict.Admissible(allocation, offer, contended, null);
+    }
+
+    private Refusal refuseForCapacity(
+            LocalAttempt local, Allocation allocation, String linkId, @Nullable Allocation replaced) {
+        // The detail crosses domains, so it does not reveal the capacity or the load.
+        String detail = "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
+        Refusal.Builder refusal =
+                local.createRefusal(Refusal.Reason.CAPACITY, detail).setLink(linkId);
+        return local.context().getWantsAlternatives()
+                ? refusal.setAlternatives(getRoom(linkId, replaced)
+                                .findAlternatives(allocation, local.attempt().getArrivalMs() / 1000))
+                        .build()
+                : refusal.addAllOtherFullLinks(listOtherFullLinks(local, linkId, replaced))
+                        .build();
+    }
+
+    private LinkRoom getRoom(String linkId, @Nullable Allocation replaced) {
+        return LinkRoom.create(calendars.apply(linkId), linkId, replaced);
     }
 
     /** Saves the origin a round for each of them. */
-    private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId) {
+    private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId, @Nullable Allocation replaced) {
         Attempt attempt = local.attempt();
         return topology.listOwnedLinks(local.getDomain()).stream()
                 .filter(linkId -> !linkId.equals(refusedLinkId)
-                        && calendars.apply(linkId).getUncommittedMbps(attempt.getStartS(), attempt.getEndS())
+                        && getRoom(linkId, replaced).getUncommittedMbps(attempt.getStartS(), attempt.getEndS())
                                 < attempt.getMbps())
                 .limit(RefusalScopes.MAX_OTHER_FULL_LINKS)
                 .toList();

@@ -6,6 +6,7 @@ import io.bwbroker.core.Limits;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Refusal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key the serialized attempt, which identifies it together with its path and all its parameters
  * @param index the position of this domain in the path
+ * @param context what the {@code HOLD}, {@code PROBE} or {@code QUOTE} has said besides
  */
-public record LocalAttempt(ByteString key, Attempt attempt, int index) {
+public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptContext context) {
     private static final int MAX_ATTEMPT_BYTES = 10 << 10;
 
     /** Returns null unless {@code key} is a well-formed attempt whose path contains {@code domainId}. */
@@ -27,7 +29,9 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index) {
         try {
             Attempt attempt = Attempt.parseFrom(key);
             int index = attempt.getDomainsList().indexOf(domainId);
-            return index >= 0 && isWellFormed(attempt) ? new LocalAttempt(key, attempt, index) : null;
+            return index >= 0 && isWellFormed(attempt)
+                    ? new LocalAttempt(key, attempt, index, AttemptContext.getDefaultInstance())
+                    : null;
         } catch (InvalidProtocolBufferException e) {
             return null;
         }
@@ -36,6 +40,14 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index) {
     /** Parses a key that this domain has logged. */
     public static LocalAttempt parseStored(ByteString key, String domainId) {
         return Objects.requireNonNull(parse(key, domainId), "a stored attempt is malformed");
+    }
+
+    public LocalAttempt withContext(AttemptContext newContext) {
+        return new LocalAttempt(key, attempt, index, newContext);
+    }
+
+    public boolean hasContext() {
+        return context != AttemptContext.getDefaultInstance();
     }
 
     public boolean isOrigin() {

@@ -3,6 +3,8 @@ package io.bwbroker.core.admission;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Replacement;
+import org.jspecify.annotations.Nullable;
 
 /** What a domain's own terms and calendars say about an attempt. */
 public sealed interface Verdict {
@@ -12,6 +14,11 @@ public sealed interface Verdict {
      * Committed reservations leave room.
      *
      * @param contended whether holds are in the way
+     * @param replacement present if the attempt replaces an allocation of this domain
      */
-    record Admissible(Allocation allocation, Offer offer, boolean contended) implements Verdict {}
+    record Admissible(
+            Allocation allocation,
+            Offer offer,
+            boolean contended,
+            @Nullable Replacement replacement) implements Verdict {}
 }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.calendar;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Load as a step function of time. Intervals are half-open. Additions wait in a short buffer until a query needs them, so that
@@ -44,6 +45,12 @@ public final class Calendar {
     public long getPeak(long startS, long endS) {
         applyBuffer();
         return findPeakInTree(startS, endS);
+    }
+
+    /** Returns when the load changes next after {@code timeS} if {@code step} is 1, or last before it if it is -1. */
+    OptionalLong findNearestChangeS(long timeS, int step) {
+        applyBuffer();
+        return tree.findNearestTimeS(timeS, step);
     }
 
     /** Forgets the shape of the load before {@code newHorizonS}. */

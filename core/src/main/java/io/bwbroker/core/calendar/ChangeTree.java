@@ -1,6 +1,7 @@
 package io.bwbroker.core.calendar;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * A node of a B+ tree that maps times to changes in load. An inner node has the sum and the greatest prefix sum of each child,
@@ -96,6 +97,24 @@ final class ChangeTree {
                 children[index].advanceCursor(cursor, startS, endS, nextS);
             }
         }
+    }
+
+    /** Returns the nearest time after {@code timeS} if {@code step} is 1, or before it if it is -1. */
+    OptionalLong findNearestTimeS(long timeS, int step) {
+        int position = Arrays.binarySearch(changeTimesS, 0, size, timeS);
+        for (int index = Math.max(0, position >= 0 ? position : -position - 2);
+                index >= 0 && index < size;
+                index += step) {
+            OptionalLong nearestS = !leaf
+                    ? children[index].findNearestTimeS(timeS, step)
+                    : Long.compare(changeTimesS[index], timeS) == step
+                            ? OptionalLong.of(changeTimesS[index])
+                            : OptionalLong.empty();
+            if (nearestS.isPresent()) {
+                return nearestS;
+            }
+        }
+        return OptionalLong.empty();
     }
 
     private void addToSubtree(long timeS, long change) {

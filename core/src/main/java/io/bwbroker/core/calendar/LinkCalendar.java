@@ -2,6 +2,7 @@ package io.bwbroker.core.calendar;
 
 import io.bwbroker.proto.MaintenanceWindow;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The capacity and the load of one link. */
@@ -49,6 +50,13 @@ public final class LinkCalendar {
     public boolean hasRoom(long startS, long endS, long mbps) {
         return (maintenanceWindows.isEmpty() && total.getPeakBound() + mbps <= capacityMbps)
                 || getFreeMbps(startS, endS) >= mbps;
+    }
+
+    /** Returns times beyond {@code timeS}, in the direction of {@code step}, among which {@link #getUncommittedMbps} changes first. */
+    public LongStream listNearestChangesS(long timeS, int step) {
+        return LongStream.concat(
+                committed.findNearestChangeS(timeS, step).stream(),
+                schedule == null ? LongStream.empty() : schedule.listNearestTimesS(timeS));
     }
 
     public void prune(long horizonS) {

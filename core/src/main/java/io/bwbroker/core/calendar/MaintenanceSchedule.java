@@ -40,6 +40,13 @@ final class MaintenanceSchedule {
         }
     }
 
+    /** Returns the steps on either side of {@code timeS}. */
+    LongStream listNearestTimesS(long timeS) {
+        int position = Arrays.binarySearch(timesS, timeS);
+        int index = position >= 0 ? position : -position - 1;
+        return Arrays.stream(timesS, Math.max(0, index - 1), Math.min(timesS.length, index + 2));
+    }
+
     /** Returns the least capacity that {@code load} leaves in a window. It visits only the steps in the interval. */
     long getRemainingMbps(Calendar load, long startS, long endS) {
         int position = Arrays.binarySearch(timesS, startS);

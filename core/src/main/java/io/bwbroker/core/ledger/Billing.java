@@ -5,6 +5,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Segment;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -30,18 +31,53 @@ public final class Billing {
     public static long computeRefundMicros(Offer offer, Allocation allocation, long releasedAtS) {
         long durationS = allocation.getEndS() - allocation.getStartS();
         long unusedS = Math.clamp(allocation.getEndS() - releasedAtS, 0, durationS);
+
+        int percent = getRefundPercent(offer, allocation, releasedAtS);
+        return BigInteger.valueOf(offer.getUsageMicros())
+                .multiply(BigInteger.valueOf(unusedS * percent))
+                .divide(BigInteger.valueOf(durationS * 100))
+                .longValueExact();
+    }
+
+    /**
+     * Returns what a domain credits beyond its tiers when {@code allocation} replaces {@code old}: the setup fee, and what the tiers
+     * keep of the bandwidth and time that both have. That share of the new price is never refunded, so the tiers cannot be avoided.
+     */
+    public static Replacement.Builder computeReplacement(
+            Hold old, Allocation allocation, Offer offer, long releasedAtS) {
+        Allocation oldAllocation = old.getAllocation();
+        Offer oldOffer = old.getOffer();
+        long oldCarriedMicros = old.getReplacement().getCarriedMicros();
+        long sharedS = Math.min(oldAllocation.getEndS(), allocation.getEndS())
+                - Math.max(releasedAtS, Math.max(oldAllocation.getStartS(), allocation.getStartS()));
+        long carriedMicros = BigInteger.valueOf(oldOffer.getUsageMicros())
+                .multiply(BigInteger.valueOf(100L - getRefundPercent(oldOffer, oldAllocation, releasedAtS)))
+                .divide(BigInteger.valueOf(100))
+                .add(BigInteger.valueOf(oldCarriedMicros))
+                .multiply(BigInteger.valueOf(Math.max(0, sharedS)))
+                .multiply(BigInteger.valueOf(Math.min(oldAllocation.getMbps(), allocation.getMbps())))
+                .divide(BigInteger.valueOf(oldAllocation.getEndS() - oldAllocation.getStartS())
+                        .multiply(BigInteger.valueOf(oldAllocation.getMbps())))
+                .min(BigInteger.valueOf(offer.getUsageMicros()))
+                .longValueExact();
+        long feeMicros = Math.min(
+                oldOffer.getPriceMicros() - oldOffer.getUsageMicros() - oldCarriedMicros,
+                offer.getPriceMicros() - offer.getUsageMicros());
+        return Replacement.newBuilder()
+                .setReplacedSeq(old.getDecision().getSeq())
+                .setCarriedMicros(carriedMicros)
+                .setCreditMicros(feeMicros + carriedMicros);
+    }
+
+    private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {
         long noticeS = Math.max(0, allocation.getStartS() - releasedAtS);
-        int percent = offer.getRefundTiersCount() == 0
+        return offer.getRefundTiersCount() == 0
                 ? 100
                 : offer.getRefundTiersList().stream()
                         .filter(tier -> tier.getMinNoticeS() <= noticeS)
                         .max(Comparator.comparingLong(RefundTier::getMinNoticeS))
                         .map(RefundTier::getRefundPercent)
                         .orElse(0);
-        return BigInteger.valueOf(offer.getUsageMicros())
-                .multiply(BigInteger.valueOf(unusedS * percent))
-                .divide(BigInteger.valueOf(durationS * 100))
-                .longValueExact();
     }
 
     public static LedgerEntry createCharge(long seq, Hold hold, List<Offer> downstreamOffers, long timeMs) {
@@ -62,15 +98,28 @@ public final class Billing {
         return timesS;
     }
 
+    /** Appends the extra credits of the downstream domains to this domain's own. */
+    public static Segment.Builder addDownstreamCredits(Segment segment, List<Long> extraCreditsMicros) {
+        Segment.Builder result = segment.toBuilder();
+        if (segment.getExtraCreditsMicrosCount() == 0 && !extraCreditsMicros.isEmpty()) {
+            result.addExtraCreditsMicros(0);
+        }
+        return result.addAllExtraCreditsMicros(extraCreditsMicros);
+    }
+
     /** Returns each domain's refund, in the order of {@link #listReleaseTimesS}. */
     public static long[] computeRefundsMicros(Segment segment) {
         Hold hold = segment.getHold();
         List<Long> timesS = listReleaseTimesS(segment);
         return IntStream.range(0, timesS.size())
-                .mapToLong(index -> computeRefundMicros(
-                        index == 0 ? hold.getOffer() : segment.getDownstreamOffers(index - 1),
-                        hold.getAllocation(),
-                        timesS.get(index)))
+                .mapToLong(index -> {
+                    Offer offer = index == 0 ? hold.getOffer() : segment.getDownstreamOffers(index - 1);
+                    long extraMicros =
+                            index < segment.getExtraCreditsMicrosCount() ? segment.getExtraCreditsMicros(index) : 0;
+                    return Math.min(
+                            offer.getPriceMicros(),
+                            computeRefundMicros(offer, hold.getAllocation(), timesS.get(index)) + extraMicros);
+                })
                 .toArray();
     }
 

@@ -1,10 +1,11 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.BrokerEnvironment;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
@@ -20,6 +21,7 @@ final class Completion extends Operation {
     private final boolean inherited;
     private final long startMs;
     private long lastSendMs;
+    private boolean acknowledged;
 
     /** {@code inherited} means that an earlier leader began it, and may have told the client that it is complete. */
     Completion(
@@ -65,31 +67,83 @@ final class Completion extends Operation {
             return;
         }
         coordinator.unregisterAttempt(local);
-        coordinator.removeOperation(this);
-        LeaderContext context = coordinator.getContext();
+        acknowledged = true;
         if (committing) {
-            context.log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
-            BrokerEnvironment environment = context.environment();
-            if (environment.isDebugLogEnabled()) {
-                environment.logEvent(
-                        "confirmed",
-                        local.getReservationId(),
-                        "across " + local.attempt().getDomainsList());
-            }
-            // Every domain has durably committed, so the answer need not wait for this record.
-            notifyListeners(reservation.toBuilder()
-                    .setPhase(Reservation.Phase.CONFIRMED)
-                    .build());
+            confirmAfterReplacedRelease();
         } else {
-            Reservation released = addCredits(
-                            Objects.requireNonNull(context.state().findOpenReservation(reservationKey)),
-                            Objects.requireNonNull(context.log().findSegment(local.key())))
-                    .setPhase(Reservation.Phase.RELEASED)
-                    .build();
-            context.log()
-                    .append(LogRecord.newBuilder().setReservation(released))
-                    .afterCommit(() -> notifyListeners(released));
+            finishRelease();
         }
+    }
+
+    /** A replacement stays pending until the old reservation is released. That begins only now, when every shared domain has credited it. */
+    private void confirmAfterReplacedRelease() {
+        LeaderContext context = coordinator.getContext();
+        ByteString oldKey = reservation.getRequest().hasReplaces()
+                ? StoreKeys.createReservationKey(
+                        getCustomer(), reservation.getRequest().getReplaces())
+                : null;
+        Reservation old = oldKey == null ? null : context.log().findReservation(oldKey);
+        if (oldKey == null || old == null) {
+            confirm();
+        } else if (old.getPhase() == Reservation.Phase.RELEASED) {
+            context.log().afterAppendedRecords(this::confirm);
+        } else {
+            Operation release = coordinator.findOperation(oldKey);
+            if (release == null) {
+                // Only a restore can leave the old reservation confirmed.
+                release = coordinator.startCompletion(
+                        oldKey,
+                        old.getPhase() != Reservation.Phase.CONFIRMED
+                                ? old
+                                : beginRelease(context, old, context.getTimeMs() / 1000)
+                                        .setReplacedBy(reservation.getRequestId())
+                                        .build(),
+                        false);
+            }
+            release.addContinuation(this::confirmAfterReplacedRelease);
+        }
+    }
+
+    private void confirm() {
+        LeaderContext context = coordinator.getContext();
+        Reservation confirmed = getOpenReservation().toBuilder()
+                .setPhase(Reservation.Phase.CONFIRMED)
+                .build();
+        coordinator.removeOperation(this);
+        context.log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
+        if (context.environment().isDebugLogEnabled()) {
+            context.environment()
+                    .logEvent(
+                            "confirmed",
+                            local.getReservationId(),
+                            "across " + local.attempt().getDomainsList());
+        }
+        // Every domain has durably committed, so the answer need not wait for this record.
+        notifyListeners(confirmed);
+    }
+
+    private void finishRelease() {
+        LeaderLog log = coordinator.getContext().log();
+        coordinator.removeOperation(this);
+        Reservation released = addCredits(getOpenReservation(), Objects.requireNonNull(log.findSegment(local.key())))
+                .setPhase(Reservation.Phase.RELEASED)
+                .build();
+        log.append(LogRecord.newBuilder().setReservation(released)).afterCommit(() -> notifyListeners(released));
+    }
+
+    /** Its lists of extensions and backups may have changed since this operation began. */
+    private Reservation getOpenReservation() {
+        return Objects.requireNonNull(coordinator.getContext().state().findOpenReservation(reservationKey));
+    }
+
+    /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
+    static Reservation.Builder beginRelease(LeaderContext context, Reservation confirmed, long releasedAtS) {
+        Segment segment = Objects.requireNonNull(context.log().findSegment(confirmed.getAttempt()));
+        return addCredits(
+                        confirmed,
+                        segment.toBuilder().setReleasedAtS(releasedAtS).build())
+                .setPhase(Reservation.Phase.RELEASING)
+                .setReleasedAtS(releasedAtS);
     }
 
     /** Sets each hop's credit from the release times in the origin's {@code segment}. */
@@ -105,7 +159,7 @@ final class Completion extends Operation {
     @Override
     void checkProgress(long nowMs) {
 
-        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(startMs, nowMs)) {
+        if (!acknowledged && nowMs - lastSendMs >= coordinator.getResendIntervalMs(startMs, nowMs)) {
             send();
         }
     }

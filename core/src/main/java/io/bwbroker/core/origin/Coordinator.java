@@ -15,6 +15,7 @@ import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
@@ -22,6 +23,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class Coordinator implements OriginListener {
     private static final long SEQUENCE_EPOCH_MS =
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
     private static final long SEQUENCES_PER_MS = 1000;
+    private static final long MAX_GROUP_ARRIVAL_LEAD_MS = 1000;
 
     private final LeaderContext context;
     private final Participant participant;
@@ -49,6 +52,7 @@ public final class Coordinator implements OriginListener {
     private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
 
     private long attemptCount;
+    private long lastGroupArrivalMs;
 
     public Coordinator(LeaderContext context, SignalFilter filter) {
         // A rollback makes a domain repeat its terms, but not its time.
@@ -144,14 +148,9 @@ public final class Coordinator implements OriginListener {
             search = new RequestResolver(context).createRouteSearch(reservation);
         } catch (InvalidInputException e) {
             // The directory has changed since the request was accepted.
-            Reservation refused = reservation.toBuilder()
-                    .setPhase(Reservation.Phase.REFUSED)
-                    .addHops(Hop.newBuilder().setDomain(context.domainId()))
-                    .setRefusal(Refusal.newBuilder()
-                            .setReason(Refusal.Reason.NO_ROUTE)
-                            .setDomain(context.domainId())
-                            .setDetail(String.valueOf(e.getMessage())))
-                    .build();
+            Reservation refused = createRefused(
+                    reservation,
+                    Refusal.newBuilder().setReason(Refusal.Reason.NO_ROUTE).setDetail(String.valueOf(e.getMessage())));
             PendingEntry entry = appendRefusal(refused, true);
             if (predecessor != null) {
                 entry.afterCommit(() -> predecessor.notifyListeners(refused));
@@ -174,6 +173,15 @@ public final class Coordinator implements OriginListener {
         startNegotiation(setup);
     }
 
+    /** Returns {@code reservation} as refused by the origin itself. */
+    Reservation createRefused(Reservation reservation, Refusal.Builder refusal) {
+        return reservation.toBuilder()
+                .setPhase(Reservation.Phase.REFUSED)
+                .addHops(Hop.newBuilder().setDomain(context.domainId()))
+                .setRefusal(refusal.setDomain(context.domainId()))
+                .build();
+    }
+
     /** {@code byOrigin} adds the origin's own decision record. */
     PendingEntry appendRefusal(Reservation refused, boolean byOrigin) {
         LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
@@ -194,6 +202,20 @@ public final class Coordinator implements OriginListener {
         if (operation instanceof Negotiation negotiation) {
             shedder.remove(negotiation);
         }
+    }
+
+    /** Returns the key of an operation that is no reservation's. No reservation key starts with a digit. */
+    ByteString createTemporaryKey() {
+        return ByteString.copyFromUtf8(Long.toString(takeSequence()));
+    }
+
+    /** Returns a time that no other group has, because two racing groups must differ in age. */
+    long takeGroupArrivalMs() {
+        long timeMs = context.getTimeMs();
+        lastGroupArrivalMs = Math.abs(timeMs - lastGroupArrivalMs) < MAX_GROUP_ARRIVAL_LEAD_MS
+                ? Math.max(timeMs, lastGroupArrivalMs + 1)
+                : timeMs;
+        return lastGroupArrivalMs;
     }
 
     long takeSequence() {
@@ -224,7 +246,7 @@ public final class Coordinator implements OriginListener {
         return true;
     }
 
-    private void addOperation(Operation operation) {
+    void addOperation(Operation operation) {
         operationsByReservation.put(operation.reservationKey, operation);
         progressCheck.ensureScheduled();
     }
@@ -240,12 +262,18 @@ public final class Coordinator implements OriginListener {
         }
         for (Reservation reservation : List.copyOf(context.state().getOpenReservations())) {
             ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
-            if (findOperation(key) != null || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
+            if (findOperation(key) != null
+                    || context.state().findOpenReservation(key) == null
+                    || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
                 continue;
             }
             LocalAttempt inherited = attemptsByReservation.get(key);
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
-                finishIfCredited(startCompletion(key, reservation, true), reservation);
+                if (!awaitsReplacement(reservation)) {
+                    finishIfCredited(startCompletion(key, reservation, true), reservation);
+                }
+            } else if (!reservation.getGroupId().isEmpty()) {
+                restartGroup(reservation, attemptsByReservation);
             } else if (inherited == null) {
                 restartSetup(key, reservation, null);
             } else {
@@ -266,10 +294,41 @@ public final class Coordinator implements OriginListener {
         }
     }
 
+    /** The completion of the replacement starts the release. */
+    private boolean awaitsReplacement(Reservation reservation) {
+        Reservation replacement = context.state()
+                .findOpenReservation(
+                        StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getReplacedBy()));
+        return replacement != null && replacement.getPhase() == Reservation.Phase.COMMITTING;
+    }
+
+    /** No leader sends {@code COMMIT} for a group before its decision is committed, so the inherited attempts can be aborted. */
+    private void restartGroup(Reservation member, Map<ByteString, LocalAttempt> attemptsByReservation) {
+        Group group = Objects.requireNonNull(
+                context.log().findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
+        List<Reservation> members = new ArrayList<>();
+        for (String requestId : group.getRequestIdsList()) {
+            ByteString key = StoreKeys.createReservationKey(member.getCustomer(), requestId);
+            LocalAttempt inherited = attemptsByReservation.get(key);
+            if (inherited != null) {
+                participant.sendFromOrigin(inherited, Signal.Type.ABORT);
+            }
+            // A restore may have recovered some members and not others.
+            Reservation open = context.state().findOpenReservation(key);
+            if (open != null && open.getPhase() == Reservation.Phase.UNDECIDED) {
+                members.add(open);
+            }
+        }
+        new GroupSetup(this, members).start();
+    }
+
     private boolean checkProgress() {
         long nowMs = context.getNowMs();
         for (Operation operation : List.copyOf(operationsByReservation.values())) {
-            operation.checkProgress(nowMs);
+            // The refusal of one member ends its whole group.
+            if (findOperation(operation.reservationKey) == operation) {
+                operation.checkProgress(nowMs);
+            }
         }
         return !operationsByReservation.isEmpty();
     }

@@ -6,11 +6,11 @@ import io.bwbroker.core.Reply;
 import io.bwbroker.core.config.Identifiers;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.OpenReservations;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.proto.Segment;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class CustomerHandler {
 
     public void reserve(String customer, String requestId, ReservationRequest request, Call<Reservation> call) {
         Identifiers.checkRequestId("request_id", requestId);
-        ReservationRequest normalized = RequestResolver.normalize(request);
+        ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         call.onTimeout(() -> answerPending(key, call));
         loadReferenced(
@@ -43,7 +43,7 @@ public final class CustomerHandler {
                     Reservation existing = context.log().findReservation(key);
                     if (existing == null) {
                         startSetup(key, resolver.resolve(customer, requestId, normalized), call);
-                    } else if (RequestResolver.removeEmptyPaths(existing.getRequest())
+                    } else if (RequestSyntax.removeEmptyPaths(existing.getRequest())
                             .equals(normalized)) {
                         awaitOutcome(key, call);
                     } else {
@@ -77,19 +77,37 @@ public final class CustomerHandler {
         });
     }
 
+    /** Answers with the reservation as a release would leave it now. */
+    public void quoteRelease(String customer, String requestId, Call<Reservation> call) {
+        loadCertain(customer, requestId, call, reservation -> {
+            if (isPending(reservation) || reservation.getPhase() == Reservation.Phase.REFUSED) {
+                throw new InvalidInputException(
+                        Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
+            }
+            load(
+                    StoreKeys.Table.SEGMENT.createKey(reservation.getAttempt()),
+                    call,
+                    () -> call.completeAfterBarrier(new Reply.Success<>(
+                            reservation.getPhase() == Reservation.Phase.CONFIRMED
+                                    ? Completion.beginRelease(context, reservation, context.getTimeMs() / 1000)
+                                            .build()
+                                    : reservation)));
+        });
+    }
+
     public void quote(String customer, ReservationRequest request, Call<Reservation> call) {
-        ReservationRequest normalized = RequestResolver.normalize(request);
+        ReservationRequest normalized = RequestSyntax.normalize(request);
         loadReferenced(customer, normalized, call, () -> {
             Reservation reservation = resolver.resolve(customer, QUOTE_REQUEST_ID, normalized);
             RouteSearch search = resolver.createRouteSearch(reservation);
             if (!shedIfOverloaded(call)) {
-                // No reservation key starts with a digit.
-                Quote quote = new Quote(
-                        coordinator,
-                        ByteString.copyFromUtf8(Long.toString(coordinator.takeSequence())),
-                        reservation,
-                        search);
-                quote.addCall(call);
+                Quote quote = new Quote(coordinator, reservation, search);
+                if (normalized.getAlternatives()) {
+                    quote.addListener(
+                            call, result -> AlternativeSearch.answerWithAlternatives(coordinator, quote, result, call));
+                } else {
+                    quote.addCall(call);
+                }
                 coordinator.startNegotiation(quote);
             }
         });
@@ -105,18 +123,10 @@ public final class CustomerHandler {
     }
 
     private void startSetup(ByteString key, Reservation reservation, Call<Reservation> call) {
-        ByteString predecessorKey = reservation.getRequest().hasExtendedRequestId()
-                ? coordinator.getRelations().findUndecidedExtension(reservation)
-                : null;
-        if (predecessorKey != null) {
-            Objects.requireNonNull(coordinator.findOperation(predecessorKey))
-                    .addListener(
-                            call,
-                            _ -> call.runHandler(() -> reserve(
-                                    reservation.getCustomer(),
-                                    reservation.getRequestId(),
-                                    reservation.getRequest(),
-                                    call)));
+        if (awaitOtherChange(
+                reservation,
+                call,
+                () -> reserve(reservation.getCustomer(), reservation.getRequestId(), reservation.getRequest(), call))) {
             return;
         }
         Setup setup = new Setup(coordinator, key, reservation, resolver.createRouteSearch(reservation));
@@ -127,7 +137,24 @@ public final class CustomerHandler {
         }
     }
 
-    private boolean shedIfOverloaded(Call<Reservation> call) {
+    /** Returns true if another request is changing what {@code reservation} would, and runs {@code retry} after its outcome. */
+    boolean awaitOtherChange(Reservation reservation, Call<?> call, Runnable retry) {
+        for (ByteString changedKey : OpenReservations.listChangedKeys(reservation)) {
+            Operation other = findUndecidedChange(changedKey);
+            if (other != null) {
+                other.addListener(call, _ -> call.runHandler(retry));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Operation findUndecidedChange(ByteString key) {
+        ByteString changeKey = context.state().findUndecidedChange(key);
+        return changeKey == null ? null : coordinator.findOperation(changeKey);
+    }
+
+    boolean shedIfOverloaded(Call<?> call) {
         boolean overloaded = coordinator.getShedder().shedsRequest(context.getNowMs());
         if (overloaded) {
             call.fail(Reply.Kind.OVERLOADED, "the origin has too many requests in progress");
@@ -159,15 +186,21 @@ public final class CustomerHandler {
 
     private void startRelease(ByteString key, Call<Reservation> call) {
         Reservation reservation = getExisting(key);
+        Operation replacement = findUndecidedChange(key);
+        if (replacement != null
+                && getExisting(replacement.reservationKey)
+                        .getRequest()
+                        .getReplaces()
+                        .equals(reservation.getRequestId())) {
+            replacement.addListener(call, _ -> startRelease(key, call));
+            return;
+        }
         if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
-            Segment segment = Objects.requireNonNull(context.log().findSegment(reservation.getAttempt()));
-            long releasedAtS = context.getTimeMs() / 1000;
-            Reservation.Builder releasing = Completion.addCredits(
-                            reservation,
-                            segment.toBuilder().setReleasedAtS(releasedAtS).build())
-                    .setPhase(Reservation.Phase.RELEASING)
-                    .setReleasedAtS(releasedAtS);
-            coordinator.startCompletion(key, releasing.build(), false);
+            coordinator.startCompletion(
+                    key,
+                    Completion.beginRelease(context, reservation, context.getTimeMs() / 1000)
+                            .build(),
+                    false);
         }
         awaitRelease(key, call);
     }
@@ -201,14 +234,15 @@ public final class CustomerHandler {
     }
 
     /** Rule 6: a new leader cannot tell whether its predecessor has answered "confirmed". */
-    private @Nullable Operation findUncertainCompletion(ByteString key) {
+    @Nullable
+    Operation findUncertainCompletion(ByteString key) {
         return coordinator.findOperation(key) instanceof Completion completion && completion.mayBeConfirmed()
                 ? completion
                 : null;
     }
 
     private void loadReferenced(String customer, ReservationRequest request, Call<Reservation> call, Runnable handler) {
-        String referencedId = RequestResolver.findReferencedId(request);
+        String referencedId = RequestSyntax.findReferencedId(request);
         if (referencedId == null) {
             handler.run();
         } else {
@@ -217,7 +251,7 @@ public final class CustomerHandler {
     }
 
     /** Runs {@code handler} once reading {@code key} does not block. */
-    private void load(ByteString key, Call<Reservation> call, Runnable handler) {
+    void load(ByteString key, Call<?> call, Runnable handler) {
         if (context.store().isResident(key)) {
             call.runHandler(handler);
         } else {

@@ -3,14 +3,18 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.ledger.Requests;
 import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +61,7 @@ abstract class Negotiation extends Operation {
     /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
     private boolean lastRoute;
 
+    private @Nullable Segment replacedSegment;
     private int timerGeneration;
 
     Negotiation(Coordinator coordinator, ByteString reservationKey, Reservation reservation, RouteSearch search) {
@@ -89,7 +94,31 @@ abstract class Negotiation extends Operation {
     /** {@code byOrigin} means that the refusal is the coordinator's own, so no domain has recorded it. */
     abstract void finishRefused(Reservation refused, boolean byOrigin);
 
+    /** Returns what each attempt tells the domains, apart from the reservation that it replaces. */
+    AttemptContext getAttemptContext() {
+        return AttemptContext.getDefaultInstance();
+    }
+
+    /** Sees each refusal of a domain, before the next route is selected. */
+    void observeRefusal(Refusal refusal) {}
+
     final void start() {
+        if (reservation.getRequest().hasReplaces()) {
+            replacedSegment = new RequestResolver(context).findReplacedSegment(reservation);
+            if (replacedSegment == null) {
+                refuse(
+                        createRefusal(
+                                        Refusal.Reason.POLICY,
+                                        "the reservation "
+                                                + reservation.getRequest().getReplaces()
+                                                + " was replaced or released first")
+                                .toBuilder()
+                                .setRule("already_replaced")
+                                .build(),
+                        true);
+                return;
+            }
+        }
         RouteSearch.Selection selection = selectRoute();
         if (selection instanceof RouteSearch.Exhausted) {
             refuse(
@@ -171,7 +200,15 @@ abstract class Negotiation extends Operation {
                 .setEndS(reservation.getEndS())
                 .setArrivalMs(reservation.getArrivalMs())
                 .build();
-        LocalAttempt local = new LocalAttempt(attempt.toByteString(), attempt, 0);
+        ByteString key = attempt.toByteString();
+        LocalAttempt local = new LocalAttempt(
+                key,
+                attempt,
+                0,
+                replacedSegment == null
+                        ? getAttemptContext()
+                        : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, key)
+                                .build());
         coordinator.registerAttempt(local, this);
         return local;
     }
@@ -180,6 +217,7 @@ abstract class Negotiation extends Operation {
     final void onRefusal(Refusal refusal, boolean recorded) {
         markReachable();
         coordinator.noteRefusal(refusal);
+        observeRefusal(refusal);
         if (!lastRoute) {
             search.addRefusal(route, refusal);
         }
@@ -207,7 +245,7 @@ abstract class Negotiation extends Operation {
         if (Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
             return true;
         }
-        long maxPriceMicros = reservation.getRequest().getMaxPriceMicros();
+        long maxPriceMicros = Requests.getEffective(reservation).getMaxPriceMicros();
         // Prices are learned one route at a time, and holds for that would fill the ledgers.
         quotesFirst = true;
         search.addPriceRefusal(route, answer, maxPriceMicros);
@@ -237,6 +275,17 @@ abstract class Negotiation extends Operation {
 
     final void cancelTimer() {
         timerGeneration++;
+    }
+
+    /** Ends the negotiation without an outcome. */
+    final void cancel() {
+        abandonRoute();
+        coordinator.removeOperation(this);
+    }
+
+    /** Returns the origin's segment of the reservation that is being replaced, or null. */
+    final @Nullable Segment getReplacedSegment() {
+        return replacedSegment;
     }
 
     private void onQuoteClear(Signal answer) {
@@ -269,7 +318,10 @@ abstract class Negotiation extends Operation {
             return;
         }
         if (earlierRefusals.size() < MAX_EARLIER_REFUSALS) {
-            earlierRefusals.add(refusal.toBuilder().clearOtherFullLinks().build());
+            earlierRefusals.add(refusal.toBuilder()
+                    .clearOtherFullLinks()
+                    .clearAlternatives()
+                    .build());
         }
         abandonRoute();
         boolean longSearch = search.getRefusalCount() >= MAX_UNQUOTED_REFUSALS;
@@ -369,7 +421,7 @@ abstract class Negotiation extends Operation {
     }
 
     private String describeConstraint() {
-        ReservationRequest request = reservation.getRequest();
+        ReservationRequest request = Requests.getEffective(reservation);
         return request.hasDiverseFrom() || request.hasDiverseFromPath() ? " that is diverse from the other path" : "";
     }
 }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.ledger.Requests;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
@@ -13,7 +14,7 @@ final class Offers {
 
     /** It depends only on logged values, so every leader of the origin reaches the same verdict on an attempt. */
     static boolean isWithinPriceLimit(Reservation reservation, List<Offer> offers) {
-        ReservationRequest request = reservation.getRequest();
+        ReservationRequest request = Requests.getEffective(reservation);
         return !request.hasMaxPriceMicros() || Billing.sumPrices(offers) <= request.getMaxPriceMicros();
     }
 

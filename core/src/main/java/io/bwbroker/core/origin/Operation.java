@@ -6,10 +6,15 @@ import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Work that the origin drives to its end for one reservation, and the calls that wait for that. */
 abstract class Operation {
-    private record Waiter(Calls.Call<?> call, Consumer<Reservation> listener) {}
+    private record Waiter(Calls.@Nullable Call<?> call, Consumer<Reservation> listener) {
+        boolean isWaiting() {
+            return call == null || call.isOpen();
+        }
+    }
 
     final ByteString reservationKey;
     private final List<Waiter> waiters = new ArrayList<>(1);
@@ -31,8 +36,13 @@ abstract class Operation {
 
     /** Runs {@code listener} when the operation ends, unless {@code call} has been answered. */
     final void addListener(Calls.Call<?> call, Consumer<Reservation> listener) {
-        waiters.removeIf(waiter -> !waiter.call.isOpen());
+        waiters.removeIf(waiter -> !waiter.isWaiting());
         waiters.add(new Waiter(call, listener));
+    }
+
+    /** Runs {@code action} when the operation ends. */
+    final void addContinuation(Runnable action) {
+        waiters.add(new Waiter(null, _ -> action.run()));
     }
 
     final void moveListenersTo(Operation successor) {
@@ -41,7 +51,7 @@ abstract class Operation {
 
     final void notifyListeners(Reservation reservation) {
         for (Waiter waiter : waiters) {
-            if (waiter.call.isOpen()) {
+            if (waiter.isWaiting()) {
                 waiter.listener.accept(reservation);
             }
         }

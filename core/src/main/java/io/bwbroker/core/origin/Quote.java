@@ -1,14 +1,42 @@
 package io.bwbroker.core.origin;
 
-import com.google.protobuf.ByteString;
+import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.proto.Alternatives;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Finds the route and the price that a request would get now. It holds and records nothing. */
 final class Quote extends Negotiation {
-    Quote(Coordinator coordinator, ByteString key, Reservation reservation, RouteSearch search) {
-        super(coordinator, key, reservation, search);
+    private static final AttemptContext WITH_ALTERNATIVES =
+            AttemptContext.newBuilder().setWantsAlternatives(true).build();
+
+    private final List<Alternatives> linkAlternatives = new ArrayList<>();
+
+    Quote(Coordinator coordinator, Reservation reservation, RouteSearch search) {
+        super(coordinator, coordinator.createTemporaryKey(), reservation, search);
+    }
+
+    /** Returns the alternatives of each link that has refused, if the request asks for them. */
+    List<Alternatives> getLinkAlternatives() {
+        return linkAlternatives;
+    }
+
+    @Override
+    AttemptContext getAttemptContext() {
+        return reservation.getRequest().getAlternatives() ? WITH_ALTERNATIVES : super.getAttemptContext();
+    }
+
+    @Override
+    void observeRefusal(Refusal refusal) {
+        if (refusal.hasAlternatives()) {
+            linkAlternatives.add(refusal.getAlternatives());
+        }
     }
 
     @Override
@@ -18,7 +46,22 @@ final class Quote extends Negotiation {
 
     @Override
     void onRouteAvailable(List<Offer> offers) {
-        finish(createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED).build());
+        Reservation.Builder quote = createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED);
+        for (int i = 0; i < offers.size(); i++) {
+            quote.getHopsBuilder(i).setOffer(offers.get(i));
+        }
+        Segment replaced = getReplacedSegment();
+        if (replaced != null) {
+            Segment released = replaced.toBuilder()
+                    .setReleasedAtS(reservation.getArrivalMs() / 1000)
+                    .build();
+            quote.setReplacedCreditMicros(
+                    Arrays.stream(Billing.computeRefundsMicros(released)).sum()
+                            + offers.stream()
+                                    .mapToLong(Offer::getReplacementCreditMicros)
+                                    .sum());
+        }
+        finish(quote.build());
     }
 
     @Override

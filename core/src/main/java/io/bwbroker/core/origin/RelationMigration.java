@@ -30,13 +30,11 @@ record RelationMigration(LeaderContext context) {
                         Reservation.parser(),
                         row -> rows.add(row) && rows.size() < STEP_ROW_COUNT);
         for (Reservation row : rows) {
-            if (RequestResolver.findReferencedId(row.getRequest()) != null) {
+            if (RequestSyntax.findReferencedId(row.getRequest()) != null) {
                 // The store lacks the records that are not committed yet.
                 Reservation current = context.log()
                         .findReservation(StoreKeys.createReservationKey(row.getCustomer(), row.getRequestId()));
-                context.log()
-                        .append(new Relations(context)
-                                .addRelatedReservations(LogRecord.newBuilder(), Objects.requireNonNull(current)));
+                context.log().append(new Relations(context).createListRecord(Objects.requireNonNull(current)));
             }
         }
         if (rows.size() < STEP_ROW_COUNT) {

@@ -1,87 +1,174 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.ledger.Requests;
+import io.bwbroker.core.routing.Exclusions;
+import io.bwbroker.core.routing.Route;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the lists of extensions and backups of each reservation, in the same record as the change that affects them. */
+/** Keeps the references between reservations, in the same record as the change that affects them. */
 record Relations(LeaderContext context) {
-    /** Of the extensions, and of the backups, of one reservation. */
+    /** Of the extensions and of the backups of one reservation, and of its successive replacements. */
     static final int MAX_COUNT = 256;
 
-    /** Returns a record that stores {@code reservation}, which is decided, with the lists that must name it or not. */
-    LogRecord.Builder createRecord(Reservation reservation) {
-        return addRelatedReservations(LogRecord.newBuilder().setReservation(reservation), reservation);
+    static ByteString createKey(Reservation reservation) {
+        return StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
     }
 
-    LogRecord.Builder addRelatedReservations(LogRecord.Builder record, Reservation reservation) {
-        ReservationRequest request = reservation.getRequest();
+    static Route getRoute(Reservation reservation) {
+        return new Route(reservation.getHopsList().stream().map(Hop::getDomain).toList(), reservation.getPathList());
+    }
+
+    /** Returns a record that stores {@code reservation}, which is decided, with the reservations that change with it. */
+    LogRecord.Builder createRecord(Reservation reservation) {
+        if (!isRelated(reservation)) {
+            return LogRecord.newBuilder().setReservation(reservation);
+        }
+        Map<String, Reservation> changes = new LinkedHashMap<>();
+        Reservation old = isBooked(reservation)
+                ? find(reservation, reservation.getRequest().getReplaces())
+                : null;
+        Reservation result = reservation;
+        if (old != null && old.getPhase() == Reservation.Phase.CONFIRMED) {
+            Reservation releasing = Completion.beginRelease(context, old, reservation.getArrivalMs() / 1000)
+                    .setReplacedBy(reservation.getRequestId())
+                    .build();
+            updateLists(releasing, changes);
+            result = takeOverLists(reservation, old);
+            changes.put(old.getRequestId(), releasing);
+        }
+        updateLists(result, changes);
+        return LogRecord.newBuilder().setReservation(result).addAllRelatedReservations(changes.values());
+    }
+
+    /** Returns a record that lists {@code reservation} where it belongs, without changing it. */
+    LogRecord.Builder createListRecord(Reservation reservation) {
+        Map<String, Reservation> changes = new LinkedHashMap<>();
+        updateLists(reservation, changes);
+        return LogRecord.newBuilder().addAllRelatedReservations(changes.values());
+    }
+
+    /** Returns the reservation that lists every extension of the chain that {@code reservation} belongs to. */
+    Reservation findRoot(Reservation reservation) {
+        Reservation root = reservation;
+        for (Reservation base = find(root, getRootOrBaseId(root));
+                base != null;
+                base = find(root, getRootOrBaseId(root))) {
+            root = base;
+        }
+        // A replacement takes the extensions over if it ends where they begin.
+        Reservation successor = root == reservation ? root : findSuccessor(root);
+        return successor.getEndS() == root.getEndS() ? successor : root;
+    }
+
+    /** Returns the last replacement of {@code reservation}, or else itself. */
+    Reservation findSuccessor(Reservation reservation) {
+        Reservation successor = find(reservation, reservation.getReplacedBy());
+        return successor == null ? reservation : findSuccessor(successor);
+    }
+
+    List<Reservation> listBackups(Reservation primary) {
+        return primary.getBackupsList().stream()
+                .map(requestId -> find(primary, requestId))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Adds {@code reservation} to the lists of its primary and of its chain, or removes it, in {@code changes}. */
+    private void updateLists(Reservation reservation, Map<String, Reservation> changes) {
         String requestId = reservation.getRequestId();
-        boolean booked = reservation.getPhase() == Reservation.Phase.COMMITTING
-                || reservation.getPhase() == Reservation.Phase.CONFIRMED;
-        if (request.hasDiverseFrom()) {
-            // A restore can lose the primary for good.
-            Reservation primary = context.log()
-                    .findReservation(
-                            StoreKeys.createReservationKey(reservation.getCustomer(), request.getDiverseFrom()));
-            if (primary == null) {
-                return record;
-            }
+        // A restore can lose the primary for good.
+        Reservation named = find(reservation, Requests.getEffective(reservation).getDiverseFrom());
+        if (named != null) {
+            Reservation primary = findSuccessor(named);
+            primary = changes.getOrDefault(primary.getRequestId(), primary);
             Set<String> backups = new TreeSet<>(primary.getBackupsList());
-            if (booked ? backups.add(requestId) : backups.remove(requestId)) {
-                record.addRelatedReservations(primary.toBuilder().clearBackups().addAllBackups(backups));
+            if (isBooked(reservation) ? backups.add(requestId) : backups.remove(requestId)) {
+                changes.put(
+                        primary.getRequestId(),
+                        primary.toBuilder()
+                                .clearBackups()
+                                .addAllBackups(backups)
+                                .build());
             }
-        } else if (request.hasExtendedRequestId()) {
-            Reservation base = getReservation(reservation.getCustomer(), request.getExtendedRequestId());
-            Reservation root = findRoot(base);
-            for (Reservation extended : root == base ? List.of(base) : List.of(root, base)) {
-                List<Extension> extensions = new ArrayList<>(extended.getExtensionsList());
+        }
+        Reservation base = find(reservation, reservation.getRequest().getExtendedRequestId());
+        for (Reservation extended :
+                base == null ? List.of(findRoot(reservation)) : List.of(findRoot(reservation), base)) {
+            if (extended != reservation) {
+                Reservation current = changes.getOrDefault(extended.getRequestId(), extended);
+                List<Extension> extensions = new ArrayList<>(current.getExtensionsList());
                 extensions.removeIf(extension -> extension.getRequestId().equals(requestId));
-                if (booked) {
+                if (isBooked(reservation)) {
                     extensions.add(Extension.newBuilder()
                             .setRequestId(requestId)
                             .setEndS(reservation.getEndS())
                             .build());
                 }
                 extensions.sort(Comparator.comparingLong(Extension::getEndS));
-                record.addRelatedReservations(
-                        extended.toBuilder().clearExtensions().addAllExtensions(extensions));
+                changes.put(
+                        current.getRequestId(),
+                        current.toBuilder()
+                                .clearExtensions()
+                                .addAllExtensions(extensions)
+                                .build());
             }
         }
-        return record;
     }
 
-    /** Returns the reservation at the start of the chain of extensions that {@code reservation} belongs to. */
-    Reservation findRoot(Reservation reservation) {
-        Reservation root = reservation;
-        while (root.getRequest().hasExtendedRequestId()) {
-            root = getReservation(root.getCustomer(), getRootOrBaseId(root));
-        }
-        return root;
-    }
-
-    /** Returns the key of an undecided extension in the chain of {@code extension}, whose outcome fixes the next start. */
-    @Nullable
-    ByteString findUndecidedExtension(Reservation extension) {
-        for (Reservation open : context.state().getOpenReservations()) {
-            if (open.getPhase() == Reservation.Phase.UNDECIDED
-                    && getRootOrBaseId(open).equals(extension.getRootRequestId())
-                    && open.getCustomer().equals(extension.getCustomer())) {
-                return StoreKeys.createReservationKey(open.getCustomer(), open.getRequestId());
+    /** Gives {@code replacement} the backups and extensions of {@code old} that it can have, and names those that no longer fit it. */
+    private Reservation takeOverLists(Reservation replacement, Reservation old) {
+        Reservation.Builder result = replacement.toBuilder();
+        List<String> unfitIds = new ArrayList<>();
+        Exclusions diversity = Exclusions.NONE.withRoute(getRoute(replacement));
+        boolean covered = replacement.getStartS() >= old.getStartS()
+                && replacement.getEndS() <= old.getEndS()
+                && replacement.getMbps() <= old.getMbps()
+                && replacement.getSource().equals(old.getSource())
+                && replacement.getDestination().equals(old.getDestination());
+        for (Reservation backup : listBackups(old)) {
+            result.addBackups(backup.getRequestId());
+            if (!covered || !diversity.allowsRoute(getRoute(backup))) {
+                unfitIds.add(backup.getRequestId());
             }
         }
-        return null;
+        boolean contiguous = replacement.getEndS() == old.getEndS();
+        if (contiguous) {
+            result.addAllExtensions(old.getExtensionsList());
+        }
+        if (!contiguous
+                || replacement.getMbps() != old.getMbps()
+                || !replacement.getPathList().equals(old.getPathList())) {
+            old.getExtensionsList().forEach(extension -> unfitIds.add(extension.getRequestId()));
+        }
+        // One that another member of the group replaces does follow.
+        unfitIds.removeIf(requestId ->
+                context.state().findUndecidedChange(StoreKeys.createReservationKey(old.getCustomer(), requestId))
+                        != null);
+        return result.addAllLeftBehind(unfitIds).build();
+    }
+
+    private static boolean isRelated(Reservation reservation) {
+        return RequestSyntax.findReferencedId(reservation.getRequest()) != null;
+    }
+
+    private static boolean isBooked(Reservation reservation) {
+        return reservation.getPhase() == Reservation.Phase.COMMITTING
+                || reservation.getPhase() == Reservation.Phase.CONFIRMED;
     }
 
     /** Format version 1 stored no root. */
@@ -91,8 +178,10 @@ record Relations(LeaderContext context) {
                 : reservation.getRootRequestId();
     }
 
-    private Reservation getReservation(String customer, String requestId) {
-        return Objects.requireNonNull(
-                context.log().findReservation(StoreKeys.createReservationKey(customer, requestId)), requestId);
+    /** Returns the reservation of the same customer as {@code related}, or null if {@code requestId} is empty or unknown. */
+    private @Nullable Reservation find(Reservation related, String requestId) {
+        return requestId.isEmpty()
+                ? null
+                : context.log().findReservation(StoreKeys.createReservationKey(related.getCustomer(), requestId));
     }
 }

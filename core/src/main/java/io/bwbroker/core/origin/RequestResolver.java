@@ -1,21 +1,19 @@
 package io.bwbroker.core.origin;
 
-import static io.bwbroker.core.InvalidInputException.checkRange;
-
 import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
 import io.bwbroker.core.Reply;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.ledger.Requests;
 import io.bwbroker.core.routing.Exclusions;
 import io.bwbroker.core.routing.Route;
 import io.bwbroker.core.routing.Topology;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.store.StoreKeys;
-import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Segment;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
@@ -23,118 +21,59 @@ record RequestResolver(LeaderContext context) {
     private static final long MAX_PAST_START_S = 15 * 60;
     private static final int MAX_YEARS_AHEAD = 2;
 
-    /** Checks what depends on neither time nor state, and returns the form in which retries are compared. */
-    static ReservationRequest normalize(ReservationRequest received) {
-        ReservationRequest request = removeEmptyPaths(received);
-        if (request.hasExtendedRequestId()) {
-            checkExtension(request);
-        } else {
-            checkPresent("source", request.hasSource());
-            checkPresent("destination", request.hasDestination());
-            checkPresent("mbps", request.hasMbps());
-            Identifiers.checkName("source", request.getSource());
-            Identifiers.checkName("destination", request.getDestination());
-            checkRange("mbps", request.getMbps(), 1, Limits.MAX_MBPS);
-        }
-        if (request.hasDiverseFrom()) {
-            Identifiers.checkRequestId("diverse_from", request.getDiverseFrom());
-        }
-        checkRange("max_price_micros", request.getMaxPriceMicros(), 0, Long.MAX_VALUE);
-        if (request.hasDurationS() == request.hasEndS()) {
-            throw new InvalidInputException("duration_s", "exactly one of duration_s and end is required");
-        }
-        if (request.hasDurationS()) {
-            checkRange("duration_s", request.getDurationS(), 1, Limits.MAX_DURATION_S);
-        } else if (request.hasStartS()) {
-            return request.toBuilder()
-                    .clearEndS()
-                    .setDurationS(computeDurationS(request.getStartS(), request.getEndS()))
-                    .build();
-        }
-        return request;
-    }
-
-    /** Generated clients send an empty list for a list that was not set. */
-    static ReservationRequest removeEmptyPaths(ReservationRequest request) {
-        if (request.hasPath() && request.getPath().getLinksCount() == 0) {
-            return removeEmptyPaths(request.toBuilder().clearPath().build());
-        }
-        return request.hasDiverseFromPath() && request.getDiverseFromPath().getLinksCount() == 0
-                ? request.toBuilder().clearDiverseFromPath().build()
-                : request;
-    }
-
-    /** Returns the ID of the reservation that {@code request} refers to, or null. */
-    static @Nullable String findReferencedId(ReservationRequest request) {
-        if (request.hasExtendedRequestId()) {
-            return request.getExtendedRequestId();
-        }
-        return request.hasDiverseFrom() ? request.getDiverseFrom() : null;
-    }
-
     /** {@code request} is normalized. The path of the result is set if the origin may not choose one. */
     Reservation resolve(String customer, String requestId, ReservationRequest request) {
         long nowMs = context.getTimeMs();
+        long nowS = nowMs / 1000;
         Reservation.Builder reservation = Reservation.newBuilder()
                 .setCustomer(customer)
                 .setRequestId(requestId)
                 .setRequest(request)
                 .setArrivalMs(nowMs);
         if (request.hasExtendedRequestId()) {
-            Reservation base = getConfirmed("extends", customer, request.getExtendedRequestId());
-            if (base.getPhase() != Reservation.Phase.CONFIRMED) {
-                throw new InvalidInputException("extends", "the reservation " + base.getRequestId() + " was released");
-            }
-            if (!context.state().getHeader().getRelationsIndexed()) {
-                throw new InvalidInputException(
-                        Reply.Kind.UNAVAILABLE, "extends", "the stored extensions are being indexed after an upgrade");
-            }
-            Reservation root = new Relations(context).findRoot(base);
-            checkRelationCount("extends", root, root.getExtensionsCount());
-            reservation
-                    .setRootRequestId(root.getRequestId())
-                    .setSource(base.getSource())
-                    .setDestination(base.getDestination())
-                    .setMbps(base.getMbps())
-                    .setStartS(
-                            root.getExtensionsCount() == 0
-                                    ? base.getEndS()
-                                    : root.getExtensionsList().getLast().getEndS())
-                    .addAllPath(base.getPathList());
+            resolveExtension(reservation, request);
+        } else if (request.hasReplaces()) {
+            resolveReplacement(reservation, request, nowS);
         } else {
             reservation
                     .setSource(request.getSource())
                     .setDestination(request.getDestination())
                     .setMbps(request.getMbps())
-                    .setStartS(request.hasStartS() ? request.getStartS() : nowMs / 1000)
                     .addAllPath(request.getPath().getLinksList());
-        }
-        if (request.hasDiverseFrom()) {
-            Reservation primary = getConfirmed("diverse_from", customer, request.getDiverseFrom());
-            checkRelationCount("diverse_from", primary, primary.getBackupsCount());
+            setInterval(reservation, request, request.hasStartS() ? request.getStartS() : nowS);
         }
         checkSites(reservation.getSource(), reservation.getDestination());
-        long startS = reservation.getStartS();
-        checkStart(request.hasExtendedRequestId() ? "extends" : "start", startS, nowMs / 1000);
-        long endS = startS
-                + (request.hasDurationS() ? request.getDurationS() : computeDurationS(startS, request.getEndS()));
-        if (endS <= nowMs / 1000) {
-            throw new InvalidInputException("end", "the interval has already ended, at " + Instant.ofEpochSecond(endS));
+        checkStart(request.hasExtendedRequestId() ? "extends" : "start", reservation.getStartS(), nowS);
+        if (reservation.getEndS() <= nowS) {
+            throw new InvalidInputException(
+                    "end", "the interval has already ended, at " + Instant.ofEpochSecond(reservation.getEndS()));
         }
-        return reservation.setEndS(endS).build();
+        return reservation.build();
+    }
+
+    /** Returns the route that {@code reservation} must be diverse from, or null. */
+    @Nullable
+    Route findPrimaryRoute(Reservation reservation) {
+        ReservationRequest request = Requests.getEffective(reservation);
+        if (!request.hasDiverseFrom()) {
+            return null;
+        }
+        Reservation primary = new Relations(context)
+                .findSuccessor(getConfirmed("diverse_from", reservation.getCustomer(), request.getDiverseFrom()));
+        checkRelationCount("diverse_from", primary, primary.getBackupsCount());
+        return Relations.getRoute(primary);
+    }
+
+    RouteSearch createRouteSearch(Reservation reservation) {
+        return createRouteSearch(reservation, findPrimaryRoute(reservation), false);
     }
 
     /** Validates the path of {@code reservation} and the paths that it must be diverse from. */
-    RouteSearch createRouteSearch(Reservation reservation) {
+    RouteSearch createRouteSearch(Reservation reservation, @Nullable Route primaryRoute, boolean protectable) {
         Topology topology = context.getConfig().getTopology();
-        ReservationRequest request = reservation.getRequest();
+        ReservationRequest request = Requests.getEffective(reservation);
         String destinationDomain = getSiteDomain("destination", reservation.getDestination());
-        Exclusions exclusions = Exclusions.NONE;
-        if (request.hasDiverseFrom()) {
-            Reservation other = getConfirmed("diverse_from", reservation.getCustomer(), request.getDiverseFrom());
-            exclusions = exclusions.withRoute(
-                    new Route(other.getHopsList().stream().map(Hop::getDomain).toList(), other.getPathList()));
-        }
+        Exclusions exclusions = primaryRoute == null ? Exclusions.NONE : Exclusions.NONE.withRoute(primaryRoute);
         if (request.hasDiverseFromPath()) {
             exclusions = exclusions.withRoute(topology.resolveRoute(
                     "diverse_from_path",
@@ -142,6 +81,7 @@ record RequestResolver(LeaderContext context) {
                     request.getDiverseFromPath().getLinksList()));
         }
         Route fixedRoute = null;
+        Route firstRoute = null;
         if (request.hasPath() || request.hasExtendedRequestId()) {
             String field = request.hasPath() ? "path" : "extends";
             fixedRoute = topology.resolveRoute(field, context.domainId(), reservation.getPathList());
@@ -151,8 +91,138 @@ record RequestResolver(LeaderContext context) {
                         "the path ends in " + fixedRoute.domains().getLast() + ", but the destination is in "
                                 + destinationDomain);
             }
+        } else if (request.hasReplaces()) {
+            Reservation old = getConfirmed("replaces", reservation.getCustomer(), request.getReplaces());
+            firstRoute = Relations.getRoute(old).domains().getLast().equals(destinationDomain)
+                    ? Relations.getRoute(old)
+                    : null;
+            for (Reservation backup : new Relations(context).listBackups(old)) {
+                if (context.state().findUndecidedChange(Relations.createKey(backup)) == null) {
+                    exclusions = exclusions.withRoute(Relations.getRoute(backup));
+                }
+            }
         }
-        return new RouteSearch(context, destinationDomain, fixedRoute, exclusions, request.getProtectable());
+        return new RouteSearch(
+                context,
+                destinationDomain,
+                fixedRoute,
+                firstRoute,
+                exclusions,
+                protectable || request.getProtectable());
+    }
+
+    /** Returns the origin's segment of the reservation that {@code reservation} replaces, or null if that is no longer booked. */
+    @Nullable
+    Segment findReplacedSegment(Reservation reservation) {
+        Reservation old = getConfirmed(
+                "replaces", reservation.getCustomer(), reservation.getRequest().getReplaces());
+        return old.getPhase() == Reservation.Phase.CONFIRMED ? context.log().findSegment(old.getAttempt()) : null;
+    }
+
+    private void resolveExtension(Reservation.Builder reservation, ReservationRequest request) {
+        Reservation base = getConfirmed("extends", reservation.getCustomer(), request.getExtendedRequestId());
+        checkUnreleased("extends", base);
+        Reservation root = new Relations(context).findRoot(base);
+        checkRelationCount("extends", root, root.getExtensionsCount());
+        reservation
+                .setRootRequestId(root.getRequestId())
+                .setSource(base.getSource())
+                .setDestination(base.getDestination())
+                .setMbps(base.getMbps())
+                .addAllPath(base.getPathList());
+        setInterval(
+                reservation,
+                request,
+                root.getExtensionsCount() == 0
+                        ? base.getEndS()
+                        : Math.max(
+                                base.getEndS(),
+                                root.getExtensionsList().getLast().getEndS()));
+        Map<String, String> labels = Requests.getEffective(base).getLabelsMap();
+        if (request.getLabelsCount() == 0 && !labels.isEmpty()) {
+            reservation.setEffectiveRequest(request.toBuilder().putAllLabels(labels));
+        }
+    }
+
+    /** The loser of a race is refused rather than rejected, so a reservation that was replaced passes here. */
+    private void resolveReplacement(Reservation.Builder reservation, ReservationRequest request, long nowS) {
+        Reservation old = getConfirmed("replaces", reservation.getCustomer(), request.getReplaces());
+        if (old.getReplacedBy().isEmpty()) {
+            checkUnreleased("replaces", old);
+        }
+        checkRelationCount("replaces", old, old.getReplacementCount());
+        reservation
+                .setReplacementCount(old.getReplacementCount() + 1)
+                .setSource(request.hasSource() ? request.getSource() : old.getSource())
+                .setDestination(request.hasDestination() ? request.getDestination() : old.getDestination())
+                .setMbps(request.hasMbps() ? request.getMbps() : old.getMbps());
+        boolean sameSites = reservation.getSource().equals(old.getSource())
+                && reservation.getDestination().equals(old.getDestination());
+        ReservationRequest effective = inheritConstraints(request, Requests.getEffective(old), sameSites);
+        reservation
+                .setEffectiveRequest(effective)
+                .addAllPath(effective.getPath().getLinksList());
+        setInterval(
+                reservation,
+                request.hasDurationS() || request.hasEndS()
+                        ? request
+                        : request.toBuilder()
+                                .setDurationS(old.getEndS() - old.getStartS())
+                                .build(),
+                request.hasStartS() ? request.getStartS() : old.getStartS());
+        if (reservation.getStartS() >= old.getStartS() && reservation.getStartS() < old.getEndS()) {
+            // The old reservation has delivered the time until now, and stays charged for it.
+            reservation.setStartS(Math.max(reservation.getStartS(), nowS));
+        }
+        Reservation root = new Relations(context).findRoot(old);
+        if (root != old && reservation.getStartS() >= root.getEndS()) {
+            reservation.setRootRequestId(root.getRequestId());
+        }
+    }
+
+    private static ReservationRequest inheritConstraints(
+            ReservationRequest request, ReservationRequest old, boolean sameSites) {
+        ReservationRequest.Builder effective = request.toBuilder();
+        if (request.getLabelsCount() == 0) {
+            effective.putAllLabels(old.getLabelsMap());
+        }
+        if (!request.hasMaxPriceMicros() && old.hasMaxPriceMicros()) {
+            effective.setMaxPriceMicros(old.getMaxPriceMicros());
+        }
+        if (!request.hasPath() && old.getPath().getLinksCount() > 0 && sameSites) {
+            effective.setPath(old.getPath());
+        }
+        if (!request.hasDiverseFrom() && old.hasDiverseFrom()) {
+            effective.setDiverseFrom(old.getDiverseFrom());
+        }
+        if (!request.hasDiverseFromPath() && old.hasDiverseFromPath()) {
+            effective.setDiverseFromPath(old.getDiverseFromPath());
+        }
+        return effective.build();
+    }
+
+    private static void setInterval(Reservation.Builder reservation, ReservationRequest request, long startS) {
+        reservation
+                .setStartS(startS)
+                .setEndS(startS
+                        + (request.hasDurationS()
+                                ? request.getDurationS()
+                                : RequestSyntax.computeDurationS(startS, request.getEndS())));
+    }
+
+    private void checkUnreleased(String field, Reservation other) {
+        if (other.getPhase() != Reservation.Phase.CONFIRMED) {
+            throw new InvalidInputException(
+                    field,
+                    "the reservation " + other.getRequestId()
+                            + (other.getReplacedBy().isEmpty()
+                                    ? " was released"
+                                    : " was replaced by " + other.getReplacedBy()));
+        }
+        if (!context.state().getHeader().getRelationsIndexed()) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE, field, "the stored extensions are being indexed after an upgrade");
+        }
     }
 
     private Reservation getConfirmed(String field, String customer, String requestId) {
@@ -199,54 +269,22 @@ record RequestResolver(LeaderContext context) {
         }
     }
 
+    static long getMaxStartS(long nowS) {
+        return Instant.ofEpochSecond(nowS)
+                .atOffset(ZoneOffset.UTC)
+                .plusYears(MAX_YEARS_AHEAD)
+                .toEpochSecond();
+    }
+
     private static void checkStart(String field, long startS, long nowS) {
         if (startS < nowS - MAX_PAST_START_S) {
             throw new InvalidInputException(
                     field, "the start is more than 15 minutes before " + Instant.ofEpochSecond(nowS));
         }
         boolean near = startS - nowS <= MAX_YEARS_AHEAD * 365L * 86_400;
-        if (!near
-                && startS
-                        > Instant.ofEpochSecond(nowS)
-                                .atOffset(ZoneOffset.UTC)
-                                .plusYears(MAX_YEARS_AHEAD)
-                                .toEpochSecond()) {
+        if (!near && startS > getMaxStartS(nowS)) {
             throw new InvalidInputException(
                     field, "the start is more than two years after " + Instant.ofEpochSecond(nowS));
-        }
-    }
-
-    private static long computeDurationS(long startS, long endS) {
-        long durationS = endS - startS;
-        if (endS <= startS || durationS < 1 || durationS > Limits.MAX_DURATION_S) {
-            throw new InvalidInputException(
-                    "end", "must be after the start, by at most " + Limits.MAX_DURATION_S + " s");
-        }
-        return durationS;
-    }
-
-    private static void checkExtension(ReservationRequest request) {
-        Identifiers.checkRequestId("extends", request.getExtendedRequestId());
-        checkNotInExtension("source", request.hasSource());
-        checkNotInExtension("destination", request.hasDestination());
-        checkNotInExtension("mbps", request.hasMbps());
-        checkNotInExtension("start", request.hasStartS());
-        checkNotInExtension("path", request.hasPath());
-        checkNotInExtension("diverse_from", request.hasDiverseFrom());
-        checkNotInExtension("diverse_from_path", request.hasDiverseFromPath());
-        checkNotInExtension("protectable", request.getProtectable());
-    }
-
-    private static void checkNotInExtension(String field, boolean present) {
-        if (present) {
-            throw new InvalidInputException(
-                    field, "cannot be combined with extends, which takes it from the other reservation");
-        }
-    }
-
-    private static void checkPresent(String field, boolean present) {
-        if (!present) {
-            throw new InvalidInputException(field, "is required");
         }
     }
 }

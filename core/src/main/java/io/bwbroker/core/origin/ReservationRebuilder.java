@@ -23,7 +23,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
             return "its request is in progress";
         }
         ReservationRequest request = receipt.getReservation().getRequest();
-        String referencedId = RequestResolver.findReferencedId(request);
+        String referencedId = RequestSyntax.findReferencedId(request);
         if (referencedId == null || (request.hasDiverseFrom() && !awaitsPrimary.getAsBoolean())) {
             return null;
         }

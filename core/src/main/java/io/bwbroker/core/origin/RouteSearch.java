@@ -39,6 +39,9 @@ final class RouteSearch {
     private final LeaderContext context;
     private final String destinationDomain;
     private final @Nullable Route fixedRoute;
+    /** The route of the replaced reservation, on which its capacity and its setup fees count. */
+    private final @Nullable Route firstRoute;
+
     private final Exclusions initialExclusions;
     private final List<Exclusions.Border> unreachableBorders = new ArrayList<>();
     /** Created on first use, because most requests take their first route. */
@@ -57,11 +60,13 @@ final class RouteSearch {
             LeaderContext context,
             String destinationDomain,
             @Nullable Route fixedRoute,
+            @Nullable Route firstRoute,
             Exclusions exclusions,
             boolean protectable) {
         this.context = context;
         this.destinationDomain = destinationDomain;
         this.fixedRoute = fixedRoute;
+        this.firstRoute = firstRoute;
         this.initialExclusions = exclusions;
         this.protectable = protectable && !destinationDomain.equals(context.domainId());
     }
@@ -70,6 +75,12 @@ final class RouteSearch {
     Selection selectRoute(Predicate<Route> preferred) {
         if (fixedRoute != null) {
             return selectFixedRoute(fixedRoute);
+        }
+        if (firstRoute != null
+                && refusalCount == 0
+                && unreachableBorders.isEmpty()
+                && initialExclusions.allowsRoute(firstRoute)) {
+            return new Candidate(firstRoute, null);
         }
         if (knowledge == null && !protectable && unreachableBorders.isEmpty()) {
             Route route = context.getConfig()

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * has passed and a probe has found no holds in the way. The probe ends a request that no longer fits, which would
  * otherwise keep taking turns on the last capacity with those that do.
  */
-final class Setup extends Negotiation {
+class Setup extends Negotiation {
     private static final long MIN_BACKOFF_WINDOW_MS = 8;
     private static final long MAX_BACKOFF_WINDOW_MS = 500;
     private static final long MIN_PROBE_INTERVAL_MS = 5;
@@ -111,13 +111,18 @@ final class Setup extends Negotiation {
         coordinator.appendRefusal(refused, byOrigin).afterCommit(() -> notifyListeners(refused));
     }
 
+    /** Takes over the hold of {@code local}, for which every domain has voted. */
+    void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
+        coordinator.decide(this, local, offers, accepted);
+    }
+
     private void onHeld(Signal answer) {
         LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
         coordinator.getShedder().recordAnswer(holdStartMs, context.getNowMs());
         if (checkPrice(answer, true)) {
             cancelTimer();
             forgetProbe();
-            coordinator.decide(this, decided, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
+            finishHeld(decided, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
         }
     }
 

@@ -10,6 +10,7 @@ import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             record.addOffers(
                     hold.getOffer().toBuilder().setMac(signer.computeMac(hold, segment.getDownstreamOffersList())));
             if (segment.hasReleasedAtS() && !segment.getCreditPending()) {
-                record.addAllReleaseTimesS(Billing.listReleaseTimesS(segment));
+                record.addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
+                        .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList());
             }
         }
         return record.addAllOffers(segment.getDownstreamOffersList()).build();
@@ -98,20 +100,30 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             boolean fromDownstream) {
         List<ByteString> releaseReceipts = ReceiptSealer.limitSize(record.getReleaseReceiptsList());
         List<Long> timesS = new ArrayList<>();
+        List<Long> extraCreditsMicros = List.of();
         for (ByteString sealed : releaseReceipts) {
-            List<Long> sealedTimesS = sealer.openRelease(local.key(), sealed);
-            if (sealedTimesS.size() > timesS.size()) {
-                timesS = new ArrayList<>(sealedTimesS);
+            ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
+            if (release.getReleaseTimesSCount() > timesS.size()) {
+                timesS = new ArrayList<>(release.getReleaseTimesSList());
+                extraCreditsMicros = release.getExtraCreditsMicrosList();
             }
         }
         // The downstream domains state their own times, as in RELEASED.
         if (fromDownstream
                 && timesS.size() == 1
                 && record.getReleaseTimesSCount() == downstreamOffers.size()
-                && record.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)) {
+                && record.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
+                && SignalValidator.areValidCredits(record.getExtraCreditsMicrosList(), downstreamOffers.size())) {
             timesS.addAll(record.getReleaseTimesSList());
+            extraCreditsMicros = Billing.addDownstreamCredits(
+                            Segment.newBuilder()
+                                    .addAllExtraCreditsMicros(extraCreditsMicros)
+                                    .build(),
+                            record.getExtraCreditsMicrosList())
+                    .getExtraCreditsMicrosList();
         }
-        return new VerifiedRecord(local, receipt, downstreamOffers, commitReceipts, timesS, releaseReceipts);
+        return new VerifiedRecord(
+                local, receipt, downstreamOffers, commitReceipts, timesS, extraCreditsMicros, releaseReceipts);
     }
 
     private long computeMac(LocalAttempt local, Offer offer, List<Offer> downstreamOffers) {

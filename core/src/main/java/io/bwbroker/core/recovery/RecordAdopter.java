@@ -95,6 +95,9 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
             // The lost state may have placed the hold again, under other terms.
             hold = hold.toBuilder().setOffer(record.receipt().getOffer()).build();
             adoption.setReplacesHold(true);
+            if (context.state().getOverlaps().isSharing(hold)) {
+                return "it shares load with the reservation that it replaces, whose release is not recovered";
+            }
         } else {
             Allocation.Builder allocation = local.createAllocation();
             String obstacle = collectOwnLinks(local, allocation);
@@ -105,7 +108,8 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
                 return obstacle;
             }
             hold = context.createHold(
-                    local, allocation.build(), record.receipt().getOffer());
+                            local, allocation.build(), record.receipt().getOffer())
+                    .build();
         }
         adoption.setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
@@ -151,6 +155,8 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
                 .setCreditPending(!record.isCredited())
                 .addAllDownstreamReleasedAtS(
                         timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
+                .clearExtraCreditsMicros()
+                .addAllExtraCreditsMicros(record.extraCreditsMicros())
                 .clearReleaseReceipts()
                 .addAllReleaseReceipts(record.releaseReceipts())
                 .build();

@@ -18,6 +18,7 @@ record VerifiedRecord(
         List<Offer> downstreamOffers,
         List<ByteString> commitReceipts,
         List<Long> releaseTimesS,
+        List<Long> extraCreditsMicros,
         List<ByteString> releaseReceipts) {
     boolean isReleased() {
         return !releaseTimesS.isEmpty();

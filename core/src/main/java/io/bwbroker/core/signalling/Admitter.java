@@ -3,16 +3,22 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Replacement;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Signal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an attempt by the domain's terms, and by the built-in rules that protect its time and its memory. */
-record Admitter(LeaderContext context) {
+record Admitter(LeaderContext context, OfferSigner signer) {
     /** One customer cannot use up its origin's share in a neighbour, and one neighbour cannot use up the domain. */
     private static final int CUSTOMER_SHARE_DIVISOR = 4;
 
@@ -23,13 +29,63 @@ record Admitter(LeaderContext context) {
         if (refusal != null) {
             return new Verdict.Refused(refusal);
         }
+        Segment replaced = ReplacementProofs.findReplacedSegment(local, context.log(), signer);
         Verdict verdict = context.getConfig()
                 .getAdmission()
-                .evaluate(local, context.state().getHorizonS());
-        refusal = verdict instanceof Verdict.Admissible admissible
-                ? checkLiveCounts(local, admissible.allocation())
-                : null;
-        return refusal == null ? verdict : new Verdict.Refused(refusal);
+                .evaluate(
+                        local,
+                        context.state().getHorizonS(),
+                        replaced == null ? null : replaced.getHold().getAllocation());
+        if (!(verdict instanceof Verdict.Admissible admissible)) {
+            return verdict;
+        }
+        if (replaced != null) {
+            admissible = addReplacement(local, admissible, replaced.getHold());
+        }
+        refusal = checkLiveCounts(local, admissible.allocation());
+        if (refusal == null && admissible.contended() && local.context().hasSiblings()) {
+            refusal = new GroupContention(context.state(), local, admissible).findRefusal();
+        }
+        return refusal == null ? admissible : new Verdict.Refused(refusal);
+    }
+
+    /** Returns {@code QUEUED} or {@code BUSY} for an attempt that only holds are in the way of. */
+    Signal createContentionSignal(Signal.Type type, LocalAttempt local) {
+        return SignalSender.createSignal(type, local)
+                .setMayWait(local.context().hasSiblings()
+                        && (!(evaluate(local) instanceof Verdict.Admissible admissible)
+                                || new GroupContention(context.state(), local, admissible).mayWait()))
+                .build();
+    }
+
+    private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {
+        Allocation allocation = verdict.allocation();
+        Replacement.Builder replacement = Billing.computeReplacement(
+                old,
+                allocation,
+                verdict.offer(),
+                context.clockGuard().boundEventTimeS(local.attempt().getArrivalMs() / 1000));
+        Allocation overlap = Allocation.newBuilder()
+                .addAllLinks(allocation.getLinksList().stream()
+                        .filter(old.getAllocation().getLinksList()::contains)
+                        .toList())
+                .setMbps(Math.min(allocation.getMbps(), old.getAllocation().getMbps()))
+                .setStartS(Math.max(allocation.getStartS(), old.getAllocation().getStartS()))
+                .setEndS(Math.min(allocation.getEndS(), old.getAllocation().getEndS()))
+                .build();
+        // An earlier attempt of the same request may share the load until its ABORT arrives.
+        if (overlap.getLinksCount() > 0
+                && overlap.getStartS() < overlap.getEndS()
+                && !context.state().getOverlaps().isShared(replacement.getReplacedSeq())) {
+            replacement.setOverlap(overlap);
+        }
+        return new Verdict.Admissible(
+                allocation,
+                verdict.offer().toBuilder()
+                        .setUsageMicros(verdict.offer().getUsageMicros() - replacement.getCarriedMicros())
+                        .build(),
+                !context.state().getLinks().hasRoom(allocation, List.of(replacement.getOverlap())),
+                replacement.build());
     }
 
     /** The arrival time is also the billing time, so this keeps a neighbour from moving a charge to another period. */

@@ -23,7 +23,8 @@ record CommitHandler(
         Map<ByteString, Participation> participations,
         SignalSender sender,
         OfferSigner signer,
-        ReceiptSealer sealer) {
+        ReceiptSealer sealer,
+        ReleaseHandler releases) {
     /** {@code offers} starts with this domain's own. */
     void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
         Participation participation = participations.get(local.key());
@@ -43,6 +44,9 @@ record CommitHandler(
             List<Offer> offers,
             List<ByteString> upstreamReceipts,
             LogRecord.Builder record) {
+        if (participation.hold.hasReplacement()) {
+            releases.freeReplacedAllocation(participation.hold);
+        }
         participation.receipts = addOwnReceipt(participation, offers.getFirst().getMac(), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;
@@ -54,6 +58,10 @@ record CommitHandler(
                         .addAllReceipts(participation.receipts)
                         .setTimeMs(context.getTimeMs())));
         participation.entry.markAwaited();
+        if (!record.getReservation().getGroupId().isEmpty()) {
+            // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
+            participation.holdEntry = participation.entry;
+        }
         if (participation.local.attempt().getDomainsCount() > 1) {
             context.clockGuard().recordAgreement();
         }

@@ -21,10 +21,10 @@ final class ContentionQueue {
     static final long MAX_WAIT_MS = 500;
 
     private static final int MAX_SIZE = 2048;
-    private static final Comparator<Attempt> OLDEST_FIRST = Comparator.comparingLong(Attempt::getArrivalMs)
-            .thenComparing(attempt -> attempt.getDomains(0))
-            .thenComparing(Attempt::getCustomer)
-            .thenComparing(Attempt::getRequestId);
+    static final Comparator<Attempt> ARRIVAL_ORDER =
+            Comparator.comparingLong(Attempt::getArrivalMs).thenComparing(attempt -> attempt.getDomains(0));
+    private static final Comparator<Attempt> OLDEST_FIRST =
+            ARRIVAL_ORDER.thenComparing(Attempt::getCustomer).thenComparing(Attempt::getRequestId);
 
     record Waiter(LocalAttempt local, long enqueuedMs) {}
 

@@ -43,7 +43,7 @@ final class HoldHandler {
             OfferSigner signer,
             RefusalRecorder refusals) {
         this.context = context;
-        this.admitter = new Admitter(context);
+        this.admitter = new Admitter(context, signer);
         this.participations = participations;
         this.sender = sender;
         this.signer = signer;
@@ -61,14 +61,15 @@ final class HoldHandler {
                 forwardHold(participation);
             }
         } else if (queue.contains(local)) {
-            sender.sendUpstream(local, Signal.Type.QUEUED);
+            sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.QUEUED, local));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !tryToDecide(local)) {
             // Rule 5 was applied above: a HOLD for an attempt with a tombstone creates nothing.
-            boolean queued = isPriorityPolicy() && queue.add(local, context.getNowMs());
+            boolean queued = usesPriority(local) && queue.add(local, context.getNowMs());
             if (queued) {
                 context.scheduler().schedule(ContentionQueue.MAX_WAIT_MS, this::scheduleQueueCheck);
             }
-            sender.sendUpstream(local, queued ? Signal.Type.QUEUED : Signal.Type.BUSY);
+            sender.sendUpstream(
+                    local, admitter.createContentionSignal(queued ? Signal.Type.QUEUED : Signal.Type.BUSY, local));
         }
     }
 
@@ -155,9 +156,11 @@ final class HoldHandler {
                     sender.sendUpstream(local, Signal.Type.OVERLOADED);
                     return true;
                 }
-                if (admissible.contended()
-                        && !(isPriorityPolicy() && revokeYoungerHolds(local, admissible.allocation()))) {
-                    return false;
+                if (admissible.contended()) {
+                    // A victim may have shared its load with another allocation, so the room is checked again.
+                    return usesPriority(local)
+                            && revokeYoungerHolds(local, admissible.allocation())
+                            && tryToDecide(local);
                 }
                 placeHold(local, admissible);
             }
@@ -166,7 +169,14 @@ final class HoldHandler {
     }
 
     private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
-        Hold hold = context.createHold(local, verdict.allocation(), verdict.offer());
+        Hold.Builder builder = context.createHold(local, verdict.allocation(), verdict.offer());
+        if (local.hasContext()) {
+            builder.setContext(local.context());
+        }
+        if (verdict.replacement() != null) {
+            builder.setReplacement(verdict.replacement());
+        }
+        Hold hold = builder.build();
         PendingEntry entry = context.log().append(LogRecord.newBuilder().setHold(hold));
         // The decision of a path of one domain follows at once, in the same entry.
         if (local.attempt().getDomainsCount() > 1) {
@@ -253,7 +263,9 @@ final class HoldHandler {
                                 usage.heldMbps() + local.attempt().getMbps());
     }
 
-    private boolean isPriorityPolicy() {
-        return context.options().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
+    /** Racing groups need an order under either policy. */
+    private boolean usesPriority(LocalAttempt local) {
+        return local.context().hasSiblings()
+                || context.options().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
     }
 }

@@ -59,12 +59,13 @@ public final class Participant implements NeighbourListener {
         RefusalRecorder refusals = new RefusalRecorder(context, sender);
         holds = new HoldHandler(context, participations, sender, signer, refusals);
         recoveries = new RecoveryHandler(context, participations, sender, holds, refusals);
-        commits = new CommitHandler(context, participations, sender, signer, sealer);
         releases = new ReleaseHandler(context, sender, sealer);
-        probes = new ProbeHandler(context, sender);
+        commits = new CommitHandler(context, participations, sender, signer, sealer, releases);
+        probes = new ProbeHandler(context, sender, signer);
         stallCheck = context.scheduler().createPeriodicCheck(this::checkStalledAttempts);
         for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
-            LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), context.domainId());
+            LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), context.domainId())
+                    .withContext(hold.getContext());
             participations.put(
                     local.key(), new Participation(local, hold, context.log().getOpenEntry(), context.getNowMs()));
         }
@@ -200,7 +201,7 @@ public final class Participant implements NeighbourListener {
 
     private void filterAndDispatch(LocalAttempt local, Signal signal, boolean active) {
         if (!filter.interceptSignal(local, signal, active)) {
-            dispatch(local, signal);
+            dispatch(signal.hasContext() ? local.withContext(signal.getContext()) : local, signal);
         }
     }
 
@@ -225,7 +226,7 @@ public final class Participant implements NeighbourListener {
                 releases.onRelease(local, signal.getReleasedAtS(), signal.getReceiptsList(), LogRecord.newBuilder());
                 holds.scheduleQueueCheck();
             }
-            case RELEASED -> releases.onReleased(local, signal.getReleaseTimesSList(), signal.getReceiptsList());
+            case RELEASED -> releases.onReleased(local, signal);
             case PROBE, QUOTE -> {
                 if (!participations.containsKey(local.key())) {
                     probes.onProbe(local, signal.getType());

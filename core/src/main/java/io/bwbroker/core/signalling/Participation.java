@@ -13,8 +13,8 @@ final class Participation {
     final LocalAttempt local;
     final Hold hold;
 
-    /** Once it is committed, so is the hold. */
-    final PendingEntry holdEntry;
+    /** Once it is committed, so is the hold, and the origin may send {@code COMMIT}. */
+    PendingEntry holdEntry;
 
     /** The entry with this domain's latest record for the attempt. */
     PendingEntry entry;

@@ -22,16 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class ProbeHandler {
     private static final int MAX_REMEMBERED_PROBES = 16_384;
 
+    /** The answer does not repeat the context in {@code local}. */
+    private record Probe(Signal.Type type, LocalAttempt local) {}
+
     private final LeaderContext context;
     private final Admitter admitter;
     private final SignalSender sender;
     private final RefusalRecorder refusals;
     /** The probes that were forwarded, oldest first, so that an answer cannot be made up downstream. */
-    private final LinkedHashMap<ByteString, Signal.Type> forwardedProbes = new LinkedHashMap<>();
+    private final LinkedHashMap<ByteString, Probe> forwardedProbes = new LinkedHashMap<>();
 
-    ProbeHandler(LeaderContext context, SignalSender sender) {
+    ProbeHandler(LeaderContext context, SignalSender sender, OfferSigner signer) {
         this.context = context;
-        this.admitter = new Admitter(context);
+        this.admitter = new Admitter(context, signer);
         this.sender = sender;
         this.refusals = new RefusalRecorder(context, sender);
     }
@@ -41,7 +44,7 @@ final class ProbeHandler {
         if (local.isLast()) {
             answerClear(local, type, Signal.getDefaultInstance());
         } else if (checkOwnSegment(local, type) != null && !sender.reportIfUnreachable(local)) {
-            forwardedProbes.put(local.key(), type);
+            forwardedProbes.put(local.key(), new Probe(type, local));
             if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
                 forwardedProbes.pollFirstEntry();
             }
@@ -50,15 +53,16 @@ final class ProbeHandler {
     }
 
     void onClear(LocalAttempt local, Signal downstreamAnswer) {
-        Signal.Type type = forwardedProbes.remove(local.key());
-        if (type != null) {
-            answerClear(local, type, downstreamAnswer);
+        Probe probe = forwardedProbes.remove(local.key());
+        if (probe != null) {
+            answerClear(probe.local, probe.type, downstreamAnswer);
         }
     }
 
     /** Records that this domain admitted the probe, since the customer will see that, and then relays the refusal. */
     void onProbeRefused(LocalAttempt local, Refusal refusal) {
-        if (forwardedProbes.remove(local.key(), Signal.Type.PROBE)) {
+        if (isForwarded(local, Signal.Type.PROBE)) {
+            forwardedProbes.remove(local.key());
             Decision.Builder decision = context.createDecision(local.getReservationId(), local.getAttemptId(), null)
                     .setReason("probe");
             PendingEntry entry = context.log()
@@ -74,9 +78,14 @@ final class ProbeHandler {
 
     /** Forgets a probe whose answer, one that needs no record, is passing. */
     void forgetProbe(LocalAttempt local, Signal.Type answerType) {
-        if (answerType != Signal.Type.BLOCKED || forwardedProbes.get(local.key()) == Signal.Type.QUOTE) {
+        if (answerType != Signal.Type.BLOCKED || isForwarded(local, Signal.Type.QUOTE)) {
             forwardedProbes.remove(local.key());
         }
+    }
+
+    private boolean isForwarded(LocalAttempt local, Signal.Type type) {
+        Probe probe = forwardedProbes.get(local.key());
+        return probe != null && probe.type == type;
     }
 
     private void answerClear(LocalAttempt local, Signal.Type type, Signal downstreamAnswer) {
@@ -85,10 +94,16 @@ final class ProbeHandler {
             return;
         }
         if (type == Signal.Type.PROBE && verdict.contended()) {
-            sender.sendUpstream(local, Signal.Type.BUSY);
+            sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.BUSY, local));
         } else {
             Signal.Builder answer = createSignal(Signal.Type.CLEAR, local)
-                    .addOffers(verdict.offer())
+                    .addOffers(
+                            verdict.replacement() == null
+                                    ? verdict.offer()
+                                    : verdict.offer().toBuilder()
+                                            .setReplacementCreditMicros(
+                                                    verdict.replacement().getCreditMicros())
+                                            .build())
                     .addAllOffers(downstreamAnswer.getOffersList());
             if (type == Signal.Type.QUOTE) {
                 answer.addPriceScopes(context.getConfig().getAdmission().getPriceScope(local))

@@ -58,20 +58,24 @@ public final class ReceiptSealer {
         return sealCommit(offerMac, receipt).equals(sealed);
     }
 
-    public ByteString sealRelease(ByteString attempt, List<Long> releaseTimesS) {
+    public ByteString sealRelease(ByteString attempt, List<Long> releaseTimesS, List<Long> extraCreditsMicros) {
         return seal(
                 releaseTag,
                 releaseTag.hashBytes(attempt.asReadOnlyByteBuffer()).asLong(),
-                ReleaseReceipt.newBuilder().addAllReleaseTimesS(releaseTimesS).build());
+                ReleaseReceipt.newBuilder()
+                        .addAllReleaseTimesS(releaseTimesS)
+                        .addAllExtraCreditsMicros(extraCreditsMicros)
+                        .build());
     }
 
-    /** Returns the release times, or none unless this domain has sealed them for {@code attempt}. */
-    public List<Long> openRelease(ByteString attempt, ByteString sealed) {
+    /** Returns an empty receipt unless this domain has sealed it for {@code attempt}. */
+    public ReleaseReceipt openRelease(ByteString attempt, ByteString sealed) {
         ReleaseReceipt receipt = decrypt(sealed, ReleaseReceipt.parser());
         return receipt != null
-                        && sealRelease(attempt, receipt.getReleaseTimesSList()).equals(sealed)
-                ? receipt.getReleaseTimesSList()
-                : List.of();
+                        && sealRelease(attempt, receipt.getReleaseTimesSList(), receipt.getExtraCreditsMicrosList())
+                                .equals(sealed)
+                ? receipt
+                : ReleaseReceipt.getDefaultInstance();
     }
 
     private ByteString seal(HashFunction tagFunction, long associatedData, MessageLite receipt) {

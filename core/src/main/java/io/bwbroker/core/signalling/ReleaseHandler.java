@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
@@ -13,6 +14,7 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -27,29 +29,10 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
             return;
         }
         if (!segment.hasReleasedAtS()) {
-            long releasedAtS =
-                    local.isOrigin() ? claimedTimeS : context.clockGuard().boundEventTimeS(claimedTimeS);
-            segment = segment.toBuilder()
-                    .setReleasedAtS(releasedAtS)
-                    .setCreditPending(!local.isLast())
-                    .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
-                    .addReleaseReceipts(sealer.sealRelease(local.key(), List.of(releasedAtS)))
-                    .build();
-            ReleaseRecord release = local.isLast()
-                    ? createCreditRecord(local, segment)
-                    : ReleaseRecord.newBuilder().setSegment(segment).build();
-            context.log().append(record.setRelease(release)).markAwaited();
-            if (releasedAtS != claimedTimeS) {
-                context.environment()
-                        .logEvent(
-                                "release_time_replaced",
-                                local.getReservationId(),
-                                "released_at from " + local.getUpstreamDomain() + " differs by "
-                                        + (claimedTimeS - releasedAtS) + " s");
-            }
+            segment = freeAllocation(local, segment, claimedTimeS, receipts, record);
         }
         if (local.isLast()) {
-            onReleased(local, List.of(), List.of());
+            onReleased(local, Signal.getDefaultInstance());
         } else {
             sender.sendDownstreamAfterOriginCommit(
                     local,
@@ -59,22 +42,40 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
         }
     }
 
+    /** Frees the allocation that {@code hold} replaces, as the hold commits. The origin's {@code RELEASE} follows for the credits. */
+    void freeReplacedAllocation(Hold hold) {
+        LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), context.domainId());
+        Segment segment = Objects.requireNonNull(context.log().findSegment(old.key()));
+        if (!segment.hasReleasedAtS()) {
+            freeAllocation(
+                    old,
+                    segment.toBuilder()
+                            .addExtraCreditsMicros(hold.getReplacement().getCreditMicros())
+                            .build(),
+                    hold.getBillingTimeS(),
+                    List.of(),
+                    LogRecord.newBuilder());
+        }
+    }
+
     /** Rule 3: relayed only with this domain's own committed credit. */
-    void onReleased(LocalAttempt local, List<Long> downstreamTimesS, List<ByteString> receipts) {
+    void onReleased(LocalAttempt local, Signal signal) {
         Segment segment = context.log().findSegment(local.key());
         if (segment == null || !segment.hasReleasedAtS()) {
             return;
         }
         if (segment.getCreditPending()) {
             long releasedAtS = segment.getReleasedAtS();
+            List<Long> downstreamTimesS = signal.getReleaseTimesSList();
             boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == releasedAtS);
-            segment = segment.toBuilder()
+            segment = Billing.addDownstreamCredits(segment, signal.getExtraCreditsMicrosList())
                     .clearCreditPending()
                     .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                     .build();
             Set<ByteString> allReceipts = new LinkedHashSet<>(segment.getReleaseReceiptsList());
-            allReceipts.addAll(ReceiptSealer.limitSize(receipts));
-            allReceipts.add(sealer.sealRelease(local.key(), Billing.listReleaseTimesS(segment)));
+            allReceipts.addAll(ReceiptSealer.limitSize(signal.getReceiptsList()));
+            allReceipts.add(sealer.sealRelease(
+                    local.key(), Billing.listReleaseTimesS(segment), segment.getExtraCreditsMicrosList()));
             segment = segment.toBuilder()
                     .clearReleaseReceipts()
                     .addAllReleaseReceipts(allReceipts)
@@ -83,9 +84,40 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
         }
         Signal released = createSignal(Signal.Type.RELEASED, local)
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
+                .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
                 .addAllReceipts(segment.getReleaseReceiptsList())
                 .build();
         context.log().afterAppendedRecords(() -> sender.sendUpstream(local, released));
+    }
+
+    private Segment freeAllocation(
+            LocalAttempt local,
+            Segment committed,
+            long claimedTimeS,
+            List<ByteString> receipts,
+            LogRecord.Builder record) {
+        long releasedAtS =
+                local.isOrigin() ? claimedTimeS : context.clockGuard().boundEventTimeS(claimedTimeS);
+        Segment segment = committed.toBuilder()
+                .setReleasedAtS(releasedAtS)
+                .setCreditPending(!local.isLast())
+                .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
+                .addReleaseReceipts(
+                        sealer.sealRelease(local.key(), List.of(releasedAtS), committed.getExtraCreditsMicrosList()))
+                .build();
+        ReleaseRecord release = local.isLast()
+                ? createCreditRecord(local, segment)
+                : ReleaseRecord.newBuilder().setSegment(segment).build();
+        context.log().append(record.setRelease(release)).markAwaited();
+        if (releasedAtS != claimedTimeS) {
+            context.environment()
+                    .logEvent(
+                            "release_time_replaced",
+                            local.getReservationId(),
+                            "released_at from " + local.getUpstreamDomain() + " differs by "
+                                    + (claimedTimeS - releasedAtS) + " s");
+        }
+        return segment;
     }
 
     private ReleaseRecord createCreditRecord(LocalAttempt local, Segment segment) {

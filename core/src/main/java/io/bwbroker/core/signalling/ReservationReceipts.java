@@ -12,10 +12,10 @@ public final class ReservationReceipts {
 
     /** Also drops {@code earlier_refusals}, which can be large and is no part of the outcome. */
     static Reservation reduce(Reservation decided) {
-        ReservationRequest.Builder request = decided.getRequest().toBuilder()
-                .clearSource()
-                .clearDestination()
-                .clearMbps();
+        ReservationRequest.Builder request = decided.getRequest().toBuilder();
+        if (!request.hasReplaces()) {
+            request.clearSource().clearDestination().clearMbps();
+        }
         if (request.hasPath()) {
             request.setPath(Path.getDefaultInstance());
         }
@@ -33,6 +33,9 @@ public final class ReservationReceipts {
                 .clearHops()
                 .clearTotalMicros()
                 .clearEarlierRefusals()
+                .clearExtensions()
+                .clearBackups()
+                .clearLeftBehind()
                 .clearArrivalMs()
                 .clearAttempt()
                 .build();
@@ -42,7 +45,7 @@ public final class ReservationReceipts {
     public static Reservation.Builder expand(Reservation reduced, LocalAttempt local) {
         Attempt attempt = local.attempt();
         ReservationRequest.Builder request = reduced.getRequest().toBuilder();
-        if (!request.hasExtendedRequestId()) {
+        if (!request.hasExtendedRequestId() && !request.hasReplaces()) {
             request.setSource(attempt.getSource())
                     .setDestination(attempt.getDestination())
                     .setMbps(attempt.getMbps());

@@ -27,7 +27,9 @@ final class SignalSender {
     }
 
     static Signal.Builder createSignal(Signal.Type type, LocalAttempt local) {
-        return Signal.newBuilder().setType(type).setAttempt(local.key());
+        Signal.Builder signal = Signal.newBuilder().setType(type).setAttempt(local.key());
+        boolean admitting = type == Signal.Type.HOLD || type == Signal.Type.PROBE || type == Signal.Type.QUOTE;
+        return admitting && local.hasContext() ? signal.setContext(local.context()) : signal;
     }
 
     void sendUpstream(LocalAttempt local, Signal.Type type) {

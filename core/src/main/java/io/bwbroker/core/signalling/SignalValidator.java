@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks what a neighbour has sent against the path that the signal carries. */
 public final class SignalValidator {
+    private static final int MAX_CONTEXT_BYTES = 14 << 10;
+
     private SignalValidator() {}
 
     /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
@@ -25,6 +27,9 @@ public final class SignalValidator {
         };
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
             return "the sender is not at that position of the path";
+        }
+        if (signal.getContext().getSerializedSize() > MAX_CONTEXT_BYTES) {
+            return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes";
         }
         int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
         return switch (signal.getType()) {
@@ -40,8 +45,9 @@ public final class SignalValidator {
             case RELEASED ->
                 (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)
                                 && signal.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
+                                && areValidCredits(signal.getExtraCreditsMicrosList(), downstreamCount)
                         ? null
-                        : "release_times_s does not fit the path";
+                        : "release_times_s or extra_credits_micros does not fit the path";
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
@@ -51,12 +57,19 @@ public final class SignalValidator {
         return timeS >= 0 && timeS <= Limits.MAX_TIME_S;
     }
 
+    public static boolean areValidCredits(List<Long> creditsMicros, int domainCount) {
+        return creditsMicros.size() <= domainCount
+                && creditsMicros.stream().allMatch(micros -> micros >= 0 && micros <= Limits.MAX_PRICE_MICROS);
+    }
+
     private static @Nullable String findOfferProblem(Signal signal, int expectedCount) {
         if (signal.getOffersCount() != expectedCount) {
             return "offerCount=" + signal.getOffersCount() + " differs from expectedCount=" + expectedCount;
         }
         for (Offer offer : signal.getOffersList()) {
             if (offer.getUsageMicros() < 0
+                    || offer.getReplacementCreditMicros() < 0
+                    || offer.getReplacementCreditMicros() > offer.getPriceMicros()
                     || offer.getUsageMicros() > offer.getPriceMicros()
                     || offer.getPriceMicros() > Limits.MAX_PRICE_MICROS
                     || offer.getRefundTiersCount() > Limits.MAX_REFUND_TIERS) {

@@ -29,9 +29,6 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -82,7 +79,8 @@ public final class DomainState {
     private final LinkTable links = new LinkTable();
     private final HoldTable holds = new HoldTable();
     private final WitnessTable witnesses = new WitnessTable();
-    private final Map<ByteString, Reservation> openReservations = new LinkedHashMap<>();
+    private final OverlapTable overlaps = new OverlapTable(links);
+    private final OpenReservations openReservations = new OpenReservations();
     private StateHeader.Builder header = StateHeader.newBuilder();
     private ActiveConfig config;
     private LiveCounts liveCounts = new LiveCounts();
@@ -152,11 +150,19 @@ public final class DomainState {
     }
 
     public Collection<Reservation> getOpenReservations() {
-        return Collections.unmodifiableCollection(openReservations.values());
+        return openReservations.listAll();
     }
 
     public @Nullable Reservation findOpenReservation(ByteString reservationKey) {
-        return openReservations.get(reservationKey);
+        return openReservations.find(reservationKey);
+    }
+
+    public @Nullable ByteString findUndecidedChange(ByteString reservationKey) {
+        return openReservations.findUndecidedChange(reservationKey);
+    }
+
+    public OverlapTable getOverlaps() {
+        return overlaps;
     }
 
     /** Returns an entry of one record, for {@link #applyCommittedEntry}. */
@@ -200,7 +206,7 @@ public final class DomainState {
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
-            case COMPLETE_RESERVATION -> completeReservation(record.getCompleteReservation(), transaction);
+            case COMPLETE_RESERVATION -> openReservations.complete(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
             case HORIZON_S -> {
@@ -209,13 +215,19 @@ public final class DomainState {
             }
             case DOCUMENT ->
                 transaction.put(Table.DOCUMENT.createKey(record.getDocument().getNameBytes()), record.getDocument());
+            case GROUP ->
+                transaction.put(
+                        StoreKeys.createGroupKey(
+                                record.getGroup().getCustomer(),
+                                record.getGroup().getGroupId()),
+                        record.getGroup());
             case RECORD_NOT_SET -> {}
         }
         if (record.hasReservation()) {
-            putReservation(record.getReservation(), transaction);
+            openReservations.put(record.getReservation(), transaction);
         }
         for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
-            putReservation(record.getRelatedReservations(i), transaction);
+            openReservations.put(record.getRelatedReservations(i), transaction);
         }
     }
 
@@ -257,6 +269,7 @@ public final class DomainState {
             return true;
         });
         scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
+        overlaps.subtractLoads();
         uncommittedActions.get().forEach(action -> {
             if (action instanceof Reversal(var _, Hold hold, Transition transition)) {
                 addLoad(hold.getAllocation(), transition.totalSign, transition.committedSign);
@@ -273,22 +286,15 @@ public final class DomainState {
 
     private void loadLiveState() {
         links.setCapacities(config.getMessage());
+        overlaps.load(store);
         loadCalendars(header.getHorizonS());
         scanStoredHolds(holds::add);
         witnesses.load(store);
-        store.scan(
-                Table.OPEN_RESERVATION.getFirstKey(),
-                Table.OPEN_RESERVATION.getEndKey(),
-                Reservation.parser(),
-                reservation -> {
-                    openReservations.put(
-                            StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId()),
-                            reservation);
-                    return true;
-                });
+        openReservations.load(store);
     }
 
     private void applyHold(Hold hold, Transaction transaction) {
+        overlaps.onHoldPlaced(hold, transaction);
         links.checkRoom(hold.getAllocation());
         applyTransition(hold, Transition.PLACE, transaction);
         transaction.insert(Table.HOLD.createKey(hold.getDecision().getSeq()), hold);
@@ -378,6 +384,7 @@ public final class DomainState {
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
         applyTransition(hold, Transition.RELEASE, transaction);
+        overlaps.onAllocationReleased(hold.getDecision().getSeq(), transaction);
         witnesses.addRelease(release.getSegment(), transaction);
         if (release.hasCredit()) {
             insertCredit(release, transaction);
@@ -429,40 +436,11 @@ public final class DomainState {
         links.setCapacities(newConfig.getMessage());
     }
 
-    private void completeReservation(ByteString key, Transaction transaction) {
-        Reservation open = Objects.requireNonNull(openReservations.get(key), "the completed reservation is not open");
-        Reservation.Phase phase = open.getPhase() == Reservation.Phase.COMMITTING
-                ? Reservation.Phase.CONFIRMED
-                : Reservation.Phase.RELEASED;
-        putReservation(open.toBuilder().setPhase(phase).build(), transaction);
-    }
-
-    private void putReservation(Reservation reservation, Transaction transaction) {
-        ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
-        ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
-        boolean open = switch (reservation.getPhase()) {
-            case UNDECIDED, COMMITTING, RELEASING -> true;
-            case CONFIRMED, RELEASED, REFUSED, UNRECOGNIZED -> false;
-        };
-        Reservation previous = setOpenReservation(key, open ? reservation : null);
-        transaction.onRollback(() -> setOpenReservation(key, previous));
-        transaction.put(key, reservation);
-        if (previous != null) {
-            transaction.delete(openKey);
-        }
-        if (open) {
-            transaction.insert(openKey, reservation);
-        }
-    }
-
-    private @Nullable Reservation setOpenReservation(ByteString key, @Nullable Reservation reservation) {
-        return reservation == null ? openReservations.remove(key) : openReservations.put(key, reservation);
-    }
-
     private Hold resolveHold(long seq, Transition transition, Transaction transaction) {
         Hold hold = holds.get(seq);
         applyTransition(hold, transition, transaction);
         transaction.delete(Table.HOLD.createKey(seq));
+        overlaps.onHoldResolved(hold, transaction);
         return hold;
     }
 

@@ -47,7 +47,7 @@ public record LeaderContext(
     }
 
     /** Returns a hold with the next decision. */
-    public Hold createHold(LocalAttempt local, Allocation allocation, Offer offer) {
+    public Hold.Builder createHold(LocalAttempt local, Allocation allocation, Offer offer) {
         return Hold.newBuilder()
                 .setAttempt(local.key())
                 .setDecision(createDecision(allocation.getReservationId(), local.getAttemptId(), null))
@@ -56,8 +56,7 @@ public record LeaderContext(
                 .setUpstreamDomain(local.getUpstreamDomain())
                 .setDownstreamDomain(local.getDownstreamDomain())
                 .setPayer(local.getPayer())
-                .setBillingTimeS(local.attempt().getArrivalMs() / 1000)
-                .build();
+                .setBillingTimeS(local.attempt().getArrivalMs() / 1000);
     }
 
     /** Returns the next decision, which must be appended before another one is created. A null refusal admits. */

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.StateMachine.Urgency;
 import io.bwbroker.core.store.KeyValueStore;
 import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * wait for a commit before it leaves the node as a binding answer.
  */
 public final class LeaderLog {
+    public static final int MAX_ATOMIC_BYTES = 3 << 20;
+
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
 
     private final DomainState state;
@@ -31,6 +34,7 @@ public final class LeaderLog {
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
+    private boolean atomic;
 
     public LeaderLog(DomainState state, KeyValueStore store) {
         this.state = state;
@@ -54,7 +58,7 @@ public final class LeaderLog {
      */
     public PendingEntry getOpenEntry() {
         PendingEntry entry = unproposedEntries.peekLast();
-        if (entry == null || entry.getSizeBytes() >= TARGET_ENTRY_BYTES) {
+        if (entry == null || (entry.getSizeBytes() >= TARGET_ENTRY_BYTES && !atomic)) {
             if (entry != null) {
                 state.writeHeader(entry);
             }
@@ -64,6 +68,19 @@ public final class LeaderLog {
             unproposedEntries.add(entry);
         }
         return entry;
+    }
+
+    /** Puts all records that {@code appender} appends, at most {@link #MAX_ATOMIC_BYTES}, into one entry, and returns it. */
+    public PendingEntry appendAtomically(Runnable appender) {
+        PendingEntry entry = getOpenEntry();
+        atomic = true;
+        appender.run();
+        atomic = false;
+        return entry;
+    }
+
+    public @Nullable Group findGroup(ByteString groupKey) {
+        return find(groupKey, Group.parser());
     }
 
     /** Runs {@code action} once every record appended so far is committed. It proves no leadership. */

@@ -92,7 +92,7 @@ public final class LinkTable {
     }
 
     /** Checks each period in which the ignored load is constant. */
-    private boolean hasRoomOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
+    public boolean hasRoomOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
         NavigableMap<Long, Long> ignoredChanges = new TreeMap<>(Map.of(allocation.getEndS(), 0L));
         for (Allocation other : ignored) {
             if (other.getLinksList().contains(linkId)) {

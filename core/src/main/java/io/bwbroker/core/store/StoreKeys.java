@@ -19,6 +19,8 @@ public final class StoreKeys {
         CONFIG('g'),
         /** {@code Hold} by seq, until it is resolved. */
         HOLD('h'),
+        /** {@code Group} by customer and group ID. */
+        GROUP('j'),
         /** One {@code StateHeader}. */
         HEADER('m'),
         /** {@code Reservation} by customer and request ID, while it is undecided, committing or releasing. */
@@ -33,6 +35,8 @@ public final class StoreKeys {
         SEGMENT('s'),
         /** {@code Document} by name. */
         DOCUMENT('u'),
+        /** {@code Hold} by the seq of the allocation that it replaces, while the two share load. */
+        OVERLAP('v'),
         /** {@code Witness} by neighbour, kind and position in a ring. */
         WITNESS('w');
 
@@ -78,6 +82,10 @@ public final class StoreKeys {
     /** The zero byte sorts a customer's reservations together, in the order of their request IDs. */
     public static ByteString createReservationKey(String customer, String requestId) {
         return ByteString.copyFromUtf8((char) Table.RESERVATION.prefix + customer + '\0' + requestId);
+    }
+
+    public static ByteString createGroupKey(String customer, String groupId) {
+        return ByteString.copyFromUtf8((char) Table.GROUP.prefix + customer + '\0' + groupId);
     }
 
     /** Returns the exclusive upper bound of the reservation keys of {@code customer}. */

@@ -9,6 +9,7 @@ import io.bwbroker.core.admission.RuleSet.Violation;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -133,6 +134,6 @@ class RuleSetTest {
                 .addAllLinks(
                         IntStream.range(1, domainCount).mapToObj(i -> "l" + i).toList())
                 .build();
-        return new LocalAttempt(ByteString.EMPTY, attempt, 1);
+        return new LocalAttempt(ByteString.EMPTY, attempt, 1, AttemptContext.getDefaultInstance());
     }
 }

@@ -95,7 +95,7 @@ public final class Transports {
             return 0;
         }
         ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
-        return info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET);
+        return (long) info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET);
     }
 
     /** Limits the unsent bytes in the kernel's buffer, which later writes have to wait for. It has no effect on NIO. */

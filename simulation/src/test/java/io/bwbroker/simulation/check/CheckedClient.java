@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import io.bwbroker.core.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
@@ -46,6 +47,35 @@ public final class CheckedClient {
                 requestId,
                 request,
                 callback -> node.getBroker().reserve(CUSTOMER, requestId, request, callback));
+    }
+
+    /** The members of a reply are checked as the replies to single calls are. */
+    public Call<GroupStatus> reserveGroup(
+            SimulatedNode node, String groupId, Map<String, ReservationRequest> requests) {
+        String originId = node.getDomain().getId();
+        Map<String, Reservation> earlier = Map.copyOf(observations);
+        return startCall(
+                node,
+                "reserveGroup " + groupId,
+                callback -> node.getBroker().reserveGroup(CUSTOMER, groupId, requests, callback),
+                reply -> {
+                    if (reply instanceof Reply.Success<GroupStatus>(GroupStatus group)) {
+                        verify(
+                                group.getReservationsCount() == requests.size(),
+                                "%s was answered with %s",
+                                requests,
+                                group);
+                        for (Reservation member : group.getReservationsList()) {
+                            String id = getReservationId(originId, member.getRequestId());
+                            checkObservation(
+                                    node,
+                                    earlier.get(id),
+                                    member,
+                                    getOrigin(node).findReservation(id));
+                            observations.merge(id, member, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+                        }
+                    }
+                });
     }
 
     public Call<Reservation> getReservation(SimulatedNode node, String requestId) {

@@ -17,6 +17,7 @@ import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Envelope;
@@ -44,6 +45,7 @@ public final class DomainModel {
     private final Map<String, List<LedgerEntry>> charges = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
     private final Set<String> admittedReservationIds = new HashSet<>();
+    private final Set<String> refusedReservationIds = new HashSet<>();
     private final Set<ByteString> heldAttempts = new HashSet<>();
     private final Set<List<Object>> refusals = new HashSet<>();
     private final List<DomainConfig> configs = new ArrayList<>();
@@ -61,6 +63,7 @@ public final class DomainModel {
     void apply(Write write, long pastEndS) {
         ByteString key = write.key();
         switch (write.value()) {
+            case Hold hold when key.startsWith(Table.OVERLAP.getFirstKey()) -> {}
             case null -> {
                 holds.remove(key);
                 allocations.remove(key);
@@ -80,6 +83,8 @@ public final class DomainModel {
                 verify(decision.getSeq() == ++decisionCount, "%s skips a seq before %s", id, decision);
                 if (decision.getAdmitted()) {
                     admittedReservationIds.add(decision.getReservationId());
+                } else {
+                    refusedReservationIds.add(decision.getReservationId());
                 }
             }
             case ConfigChangeEntry _ -> capacityValidFromS = pastEndS;
@@ -151,6 +156,7 @@ public final class DomainModel {
             refusals.add(List.of(Envelope.getReservationId(attempt), refusal));
             verify(
                     refusal.getReason() != Refusal.Reason.CAPACITY
+                            || refusal.getRule().equals("group")
                             || computeUncommittedMbps(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
                                     < attempt.getMbps(),
                     "%s refuses for capacity although committed reservations leave room for %s",
@@ -166,7 +172,9 @@ public final class DomainModel {
             Outcomes.checkSuccessor(previous, reservation);
         }
         if (reservation.getPhase() == Reservation.Phase.COMMITTING
-                && !reservation.getRootRequestId().isEmpty()) {
+                && reservation.getRequest().hasExtendedRequestId()
+                && previous != null
+                && previous.getPhase() == Reservation.Phase.UNDECIDED) {
             checkExtension(reservation);
         }
     }
@@ -192,11 +200,39 @@ public final class DomainModel {
         for (String linkId : linkIds) {
             List<Allocation> load = Stream.concat(
                             allocations.values().stream(),
-                            holds.values().stream().map(Hold::getAllocation))
+                            holds.values().stream().flatMap(this::listLoad))
                     .toList();
             long freeMbps = computeRemainingMbps(linkId, load, capacityValidFromS, Long.MAX_VALUE);
             verify(freeMbps >= 0, "%s has overbooked linkId=%s: freeMbps=%s", id, linkId, freeMbps);
         }
+    }
+
+    /** A hold and the allocation that it replaces count as the larger of the two, so their minimum is subtracted. */
+    private Stream<Allocation> listLoad(Hold hold) {
+        Allocation own = hold.getAllocation();
+        Allocation old = findReplaced(hold.getContext().getReplacedAttempt());
+        if (old == null || !hold.getReplacement().hasOverlap()) {
+            return Stream.of(own);
+        }
+        return Stream.of(
+                own,
+                Allocation.newBuilder()
+                        .addAllLinks(own.getLinksList().stream()
+                                .filter(old.getLinksList()::contains)
+                                .toList())
+                        .setMbps(-Math.min(own.getMbps(), old.getMbps()))
+                        .setStartS(Math.max(own.getStartS(), old.getStartS()))
+                        .setEndS(Math.min(own.getEndS(), old.getEndS()))
+                        .build());
+    }
+
+    private Allocation findReplaced(ByteString attemptKey) {
+        Segment segment = segments.get(attemptKey);
+        return segment == null
+                        || !segment.hasHold()
+                        || !allocations.containsValue(segment.getHold().getAllocation())
+                ? null
+                : segment.getHold().getAllocation();
     }
 
     /** Returns the least capacity that committed reservations leave on a link of this domain in the interval. */
@@ -213,7 +249,8 @@ public final class DomainModel {
                 .filter(window -> window.getLink().equals(linkId))
                 .toList();
         Set<Long> instantsS = new HashSet<>(Set.of(startS));
-        load.forEach(allocation -> instantsS.add(allocation.getStartS()));
+        load.forEach(
+                allocation -> instantsS.add(allocation.getMbps() > 0 ? allocation.getStartS() : allocation.getEndS()));
         windows.forEach(window -> instantsS.add(window.getStartS()));
         instantsS.removeIf(timeS -> timeS < startS || timeS >= endS);
         long leastMbps = Long.MAX_VALUE;
@@ -272,6 +309,31 @@ public final class DomainModel {
 
     boolean hasEverHeld(ByteString attemptKey) {
         return heldAttempts.contains(attemptKey);
+    }
+
+    boolean hasRefusalDecision(String reservationId) {
+        return refusedReservationIds.contains(reservationId);
+    }
+
+    boolean hasUndecidedReplacement(String requestId) {
+        return reservations.values().stream()
+                .anyMatch(other -> other.getPhase() == Reservation.Phase.UNDECIDED
+                        && other.getRequest().getReplaces().equals(requestId));
+    }
+
+    /** Requires that the members of each group are all undecided, all refused or all decided. */
+    void checkGroups() {
+        Map<String, Phase> phasesByGroup = new HashMap<>();
+        for (Reservation member : reservations.values()) {
+            Phase phase = member.getPhase() == Phase.UNDECIDED || member.getPhase() == Phase.REFUSED
+                    ? member.getPhase()
+                    : Phase.CONFIRMED;
+            verify(
+                    member.getGroupId().isEmpty()
+                            || phasesByGroup.computeIfAbsent(member.getGroupId(), _ -> phase) == phase,
+                    "the group of %s is split",
+                    member);
+        }
     }
 
     boolean hasAdmitted(String reservationId) {

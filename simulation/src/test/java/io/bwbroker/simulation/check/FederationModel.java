@@ -56,6 +56,7 @@ public final class FederationModel implements Observer {
         DomainModel domain = domains.get(source.getId());
         List<Hold> earlierHolds = domain.listHolds();
         writes.forEach(write -> domain.apply(write, source.getMaxMajorityTimeMs() / 1000));
+        domain.checkGroups();
         for (Hold hold : earlierHolds) {
             ByteString decidedKey = decidedAttempts.get(hold.getAllocation().getReservationId());
             if (hold.getAttempt().equals(decidedKey)) {

@@ -33,6 +33,19 @@ final class LedgerChecker {
                 checkEntries(model, reservation, domain -> domain.listCredits(id), Hop::getCreditMicros);
             }
             checkAllocations(model, originId, id, reservation);
+            if (reservation.getRequest().hasReplaces()) {
+                Reservation old = model.getDomain(originId)
+                        .findReservation(originId
+                                + '/'
+                                + reservation.getCustomer()
+                                + '/'
+                                + reservation.getRequest().getReplaces());
+                verify(
+                        old.getPhase() == Phase.RELEASED && old.getReplacedBy().equals(reservation.getRequestId()),
+                        "%s is confirmed beside %s",
+                        id,
+                        old);
+            }
         }
     }
 
@@ -43,7 +56,9 @@ final class LedgerChecker {
         Refusal refusal = reservation.getRefusal();
         if (refusal.getReason() == Refusal.Reason.CAPACITY || refusal.getReason() == Refusal.Reason.POLICY) {
             verify(
-                    model.getDomain(refusal.getDomain()).hasRefused(id, refusal),
+                    model.getDomain(refusal.getDomain()).hasRefused(id, refusal)
+                            || (id.startsWith(refusal.getDomain() + "/")
+                                    && model.getDomain(refusal.getDomain()).hasRefusalDecision(id)),
                     "the refusing domain has not committed the refusal of %s",
                     reservation);
         }
@@ -114,6 +129,11 @@ final class LedgerChecker {
         }
         List<String> expectedLinks = new ArrayList<>();
         Phase committedPhase = model.getDomain(originId).findReservation(id).getPhase();
+        // Rule 8 lets a domain commit a replacement, and so free this reservation, before the origin's decision is
+        // committed.
+        if (model.getDomain(originId).hasUndecidedReplacement(reservation.getRequestId())) {
+            return;
+        }
         if (committedPhase == Phase.RELEASING && reservation.getPhase() != Phase.RELEASED) {
             return;
         }

@@ -33,6 +33,7 @@ public final class Outcomes {
         Reservation.Builder outcome = reservation.toBuilder()
                 .clearPhase()
                 .clearReleasedAtS()
+                .clearReplacedBy()
                 .clearExtensions()
                 .clearBackups();
         outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);

@@ -25,6 +25,21 @@ final class RequestChecker {
         if (!Outcomes.isConfirmed(result)) {
             return;
         }
+        if (request.hasReplaces()) {
+            Reservation old = findReservation.apply(request.getReplaces());
+            verify(
+                    result.getMbps() == (request.hasMbps() ? request.getMbps() : old.getMbps())
+                            && result.getDestination().equals(old.getDestination())
+                            && result.getEndS()
+                                    == (request.hasStartS() ? request.getStartS() : old.getStartS())
+                                            + (request.hasDurationS()
+                                                    ? request.getDurationS()
+                                                    : old.getEndS() - old.getStartS()),
+                    "the request\n%s\ngot\n%s",
+                    request,
+                    result);
+            return;
+        }
         List<String> domains = listDomains(result);
         boolean valid = result.getSource().equals(FederationSpec.getSource(domains.getFirst()))
                 && result.getDestination().equals(FederationSpec.getDestination(domains.getLast()))
@@ -46,9 +61,15 @@ final class RequestChecker {
                     && (!request.hasPath() || request.getPath().getLinksList().equals(result.getPathList()));
         }
         if (request.hasDiverseFrom()) {
-            Reservation other = findReservation.apply(request.getDiverseFrom());
-            valid &= Collections.disjoint(other.getPathList(), result.getPathList())
-                    && Collections.disjoint(listTransitDomains(other), listTransitDomains(result));
+            // The backup is diverse from the primary, or from the replacement that it had when the backup was routed.
+            boolean diverse = false;
+            for (Reservation other = findReservation.apply(request.getDiverseFrom());
+                    other != null;
+                    other = findReservation.apply(other.getReplacedBy())) {
+                diverse |= Collections.disjoint(other.getPathList(), result.getPathList())
+                        && Collections.disjoint(listTransitDomains(other), listTransitDomains(result));
+            }
+            valid &= diverse;
         }
         verify(valid, "the request\n%s\ngot\n%s", request, result);
     }

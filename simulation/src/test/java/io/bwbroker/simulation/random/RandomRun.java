@@ -43,6 +43,9 @@ final class RandomRun {
             for (int callIndex = random.nextInt(1, 16); callIndex > 0; callIndex--) {
                 scheduler.schedule(random.nextLong(burstDurationUs), workload::makeCall);
             }
+            while (seed % 3 != 0 && scheduler.drawBoolean(0.7)) {
+                scheduler.schedule(random.nextLong(burstDurationUs), workload::makeChange);
+            }
             while (scheduler.drawBoolean(faultProbability * 0.8)) {
                 scheduler.schedule(random.nextLong(2 * burstDurationUs), faults::injectFault);
             }

@@ -20,13 +20,17 @@ import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 
 /** Customers and operators that make random calls, repeat them and abandon them. */
 final class RandomWorkload {
     private record Setup(String originId, String requestId, ReservationRequest request) {}
+
+    private record GroupCall(String originId, String groupId, Map<String, ReservationRequest> requests) {}
 
     private static final long HOUR_S = 3_600;
 
@@ -36,6 +40,7 @@ final class RandomWorkload {
     private final Random random;
     private final CheckedClient client;
     private final List<Setup> setups = new ArrayList<>();
+    private final List<GroupCall> groups = new ArrayList<>();
 
     RandomWorkload(CheckedFederation checked) {
         this.federation = checked.federation();
@@ -43,6 +48,54 @@ final class RandomWorkload {
         this.scheduler = federation.getScheduler();
         this.random = scheduler.getRandom();
         this.client = checked.client();
+    }
+
+    /** Replaces a recent reservation, or books or repeats a group. */
+    void makeChange() {
+        if (setups.isEmpty()) {
+            return;
+        }
+        Setup setup = setups.get(setups.size() - (int) scheduler.drawDurationUs(1, setups.size() + 1L));
+        if (random.nextBoolean()) {
+            startSetup(setup.originId, createReplacement(setup));
+            return;
+        }
+        if (groups.isEmpty() || random.nextInt(4) > 0) {
+            String groupId = "g" + groups.size();
+            Map<String, ReservationRequest> requests = new LinkedHashMap<>();
+            for (int index = random.nextInt(4); index >= 0; index--) {
+                requests.put(
+                        groupId + "-" + index, createRequest(setup.originId).build());
+            }
+            if (random.nextInt(3) == 0) {
+                requests.put(groupId + "-new", createReplacement(setup));
+            }
+            if (random.nextInt(3) == 0) {
+                requests.put(
+                        groupId + "-backup",
+                        requests.get(groupId + "-0").toBuilder()
+                                .clearPath()
+                                .setDiverseFrom(groupId + "-0")
+                                .build());
+            }
+            groups.add(new GroupCall(setup.originId, groupId, requests));
+        }
+        GroupCall group = groups.getLast();
+        callNodes(group.originId, node -> client.reserveGroup(node, group.groupId, group.requests));
+    }
+
+    private ReservationRequest createReplacement(Setup old) {
+        ReservationRequest.Builder request = ReservationRequest.newBuilder().setReplaces(old.requestId);
+        if (random.nextBoolean()) {
+            request.setMbps(1_000L * random.nextInt(2, 9));
+        }
+        if (random.nextBoolean()) {
+            request.setStartS(drawHourS());
+        }
+        if (random.nextInt(3) == 0) {
+            request.setDurationS(HOUR_S * random.nextInt(1, 4));
+        }
+        return request.build();
     }
 
     void makeCall() {

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.exc.InputCoercionException;
 import io.bwbroker.core.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The name and type of a field of a request body. */
 public record Field<T>(String name, ValueReader<T> reader) {
@@ -40,6 +42,25 @@ public record Field<T>(String name, ValueReader<T> reader) {
 
     public static Field<List<String>> ofStrings(String name) {
         return new Field<>(name, Field::readStrings);
+    }
+
+    public static Field<Map<String, String>> ofStringMap(String name) {
+        return new Field<>(name, Field::readStringMap);
+    }
+
+    private static Map<String, String> readStringMap(String name, JsonParser parser) throws IOException {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw new InvalidInputException(name, "must be an object of strings");
+        }
+        Map<String, String> values = new LinkedHashMap<>();
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            String key = parser.currentName();
+            parser.nextToken();
+            if (values.put(key, readString(name + "." + key, parser)) != null) {
+                throw new InvalidInputException(name + "." + key, "occurs more than once");
+            }
+        }
+        return values;
     }
 
     private static String readString(String name, JsonParser parser) throws IOException {

@@ -11,8 +11,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request body that is one flat JSON object with known fields. A null value means that the field is absent. No
- * field nests deeper than an array of strings, so deep input fails at its second level.
+ * A request body that is one JSON object with known fields. A null value means that the field is absent. Each field reads a
+ * fixed structure, so deep input fails where it first exceeds that.
  */
 public final class JsonBody {
     private static final Object NULL_VALUE = new Object();
@@ -34,9 +34,7 @@ public final class JsonBody {
                 throw new InvalidInputException("body", "must be a JSON object");
             }
             try {
-                while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                    result.readField(parser.currentName(), parser);
-                }
+                result.readFields(parser);
             } finally {
                 name = parser.getParsingContext().hasCurrentName() ? parser.currentName() : "";
             }
@@ -47,6 +45,20 @@ public final class JsonBody {
             String cause = e instanceof JsonProcessingException error ? error.getOriginalMessage() : e.getMessage();
             String location = name == null || name.isEmpty() ? "" : " at or after the field " + name;
             throw new InvalidInputException("body", "is not valid JSON" + location + ": " + cause);
+        }
+        return result;
+    }
+
+    /** Reads the object that begins at the parser's current token. */
+    public static JsonBody readObject(String name, JsonParser parser, Field<?>... fields) throws IOException {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw new InvalidInputException(name, "must be a JSON object");
+        }
+        JsonBody result = new JsonBody(fields);
+        try {
+            result.readFields(parser);
+        } catch (InvalidInputException e) {
+            throw e.withPrefix(name + ".");
         }
         return result;
     }
@@ -69,6 +81,12 @@ public final class JsonBody {
         T value = findValue(field);
         if (value != null) {
             setter.accept(value);
+        }
+    }
+
+    private void readFields(JsonParser parser) throws IOException {
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            readField(parser.currentName(), parser);
         }
     }
 

@@ -1,8 +1,16 @@
 package io.bwbroker.node.api.json;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.ObjectArrays;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Limits;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.ReservationRequest;
+import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Parses the body of a reservation or quote. It checks types only; the broker validates the values. */
 public final class ReservationRequests {
@@ -18,6 +26,9 @@ public final class ReservationRequests {
     private static final Field<String> DIVERSE_FROM = Field.ofString("diverse_from");
     private static final Field<List<String>> DIVERSE_FROM_PATH = Field.ofStrings("diverse_from_path");
     private static final Field<Boolean> PROTECTABLE = Field.ofBoolean("protectable");
+    private static final Field<String> REPLACES = Field.ofString("replaces");
+    private static final Field<Map<String, String>> LABELS = Field.ofStringMap("labels");
+    private static final Field<Boolean> ALTERNATIVES = Field.ofBoolean("alternatives");
     private static final Field<?>[] FIELDS = {
         SOURCE,
         DESTINATION,
@@ -30,13 +41,46 @@ public final class ReservationRequests {
         EXTENDS,
         DIVERSE_FROM,
         DIVERSE_FROM_PATH,
-        PROTECTABLE
+        PROTECTABLE,
+        REPLACES,
+        LABELS,
+        ALTERNATIVES
     };
+    private static final Field<String> REQUEST_ID = Field.ofString("request_id");
+    private static final Field<?>[] MEMBER_FIELDS = ObjectArrays.concat(REQUEST_ID, FIELDS);
+    private static final Field<Map<String, ReservationRequest>> MEMBERS =
+            new Field<>("reservations", ReservationRequests::readMembers);
 
     private ReservationRequests() {}
 
     public static ReservationRequest parseRequest(byte[] bytes) {
-        JsonBody body = JsonBody.parse(bytes, FIELDS);
+        return createRequest(JsonBody.parse(bytes, FIELDS));
+    }
+
+    /** Returns the members by request ID, in the order of the body. */
+    public static Map<String, ReservationRequest> parseGroup(byte[] bytes) {
+        return JsonBody.parse(bytes, MEMBERS).getRequired(MEMBERS);
+    }
+
+    private static Map<String, ReservationRequest> readMembers(String name, JsonParser parser) throws IOException {
+        if (parser.currentToken() != JsonToken.START_ARRAY) {
+            throw new InvalidInputException(name, "must be an array of reservations");
+        }
+        Map<String, ReservationRequest> members = new LinkedHashMap<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            InvalidInputException.checkRange("number of " + name, members.size() + 1L, 1, Limits.MAX_GROUP_SIZE);
+            String element = name + "[" + members.size() + "]";
+            JsonBody member = JsonBody.readObject(element, parser, MEMBER_FIELDS);
+            String requestId = member.getOrDefault(REQUEST_ID, "");
+            if (requestId.isEmpty() || members.put(requestId, createRequest(member)) != null) {
+                throw new InvalidInputException(
+                        element + ".request_id", requestId.isEmpty() ? "is required" : "occurs more than once");
+            }
+        }
+        return members;
+    }
+
+    private static ReservationRequest createRequest(JsonBody body) {
         ReservationRequest.Builder request = ReservationRequest.newBuilder();
         body.copyValue(SOURCE, request::setSource);
         body.copyValue(DESTINATION, request::setDestination);
@@ -52,6 +96,9 @@ public final class ReservationRequests {
                 DIVERSE_FROM_PATH,
                 links -> request.setDiverseFromPath(Path.newBuilder().addAllLinks(links)));
         body.copyValue(PROTECTABLE, request::setProtectable);
+        body.copyValue(REPLACES, request::setReplaces);
+        body.copyValue(LABELS, request::putAllLabels);
+        body.copyValue(ALTERNATIVES, request::setAlternatives);
         return request.build();
     }
 }

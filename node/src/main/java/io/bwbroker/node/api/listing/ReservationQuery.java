@@ -1,5 +1,7 @@
 package io.bwbroker.node.api.listing;
 
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.ledger.Requests;
 import io.bwbroker.node.api.Query;
 import io.bwbroker.node.api.json.ReservationDocuments;
 import io.bwbroker.proto.Reservation;
@@ -13,12 +15,19 @@ public record ReservationQuery(
         String state,
         String source,
         String destination,
+        String labelName,
+        String labelValue,
         long fromS,
         long toS) {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1_000;
 
     public static ReservationQuery parse(Query query) {
+        String label = query.getString("label");
+        int colonIndex = label.indexOf(':');
+        if (!label.isEmpty() && (colonIndex < 1 || colonIndex == label.length() - 1)) {
+            throw new InvalidInputException("label", "must be NAME:VALUE, as in match:m03");
+        }
         return new ReservationQuery(
                 query.getString("after"),
                 query.getInteger("limit", 1, MAX_LIMIT, DEFAULT_LIMIT),
@@ -26,6 +35,8 @@ public record ReservationQuery(
                 query.getChoice("state", List.of("scheduled", "active", "ended", "releasing", "released")),
                 query.getString("source"),
                 query.getString("destination"),
+                label.substring(0, Math.max(0, colonIndex)),
+                label.substring(colonIndex + 1),
                 query.getTimeS("from", Long.MIN_VALUE),
                 query.getTimeS("to", Long.MAX_VALUE));
     }
@@ -35,6 +46,7 @@ public record ReservationQuery(
                 && matchesValue(state, ReservationDocuments.getState(reservation, nowS))
                 && matchesValue(source, reservation.getSource())
                 && matchesValue(destination, reservation.getDestination())
+                && matchesValue(labelValue, Requests.getEffective(reservation).getLabelsOrDefault(labelName, ""))
                 && reservation.getEndS() > fromS
                 && reservation.getStartS() < toS;
     }

@@ -15,14 +15,18 @@ import io.bwbroker.node.api.listing.Listings;
 import io.bwbroker.node.api.listing.ReservationPage;
 import io.bwbroker.node.api.listing.ReservationQuery;
 import io.bwbroker.node.api.metrics.ApiCounters;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The calls of customers. */
 public final class ReservationRoutes {
     private static final String RESERVATION_PATTERN = "/v1/reservations/{request_id}";
+    private static final String GROUP_PATTERN = "/v1/groups/{group_id}";
+    private static final int MAX_GROUP_BODY_BYTES = 256 << 10;
 
     private final BrokerService broker;
     private final String domain;
@@ -42,7 +46,11 @@ public final class ReservationRoutes {
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
         routes.add(new Route("POST", "/v1/quotes", CUSTOMER, this::createQuote));
         routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
-                .withQueryParameters("after", "limit", "outcome", "state", "source", "destination", "from", "to"));
+                .withQueryParameters(
+                        "after", "limit", "outcome", "state", "source", "destination", "label", "from", "to"));
+        routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
+        routes.add(new Route("PUT", GROUP_PATTERN, CUSTOMER, this::putGroup).withMaxBodyBytes(MAX_GROUP_BODY_BYTES));
+        routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
     }
 
     private void putReservation(Call call) {
@@ -51,13 +59,46 @@ public final class ReservationRoutes {
         call.<Reservation>callBroker(
                 callback -> broker.reserve(getCustomer(call), requestId, request, callback), reservation -> {
                     counters.countSetup(reservation, call.getElapsedNanos());
-                    int status = switch (ReservationDocuments.getOutcome(reservation)) {
-                        case ReservationDocuments.CONFIRMED -> 201;
-                        case ReservationDocuments.REFUSED -> 409;
-                        default -> 202;
-                    };
-                    sendDocument(call, status, reservation);
+                    sendDocument(call, getStatus(ReservationDocuments.getOutcome(reservation)), reservation);
                 });
+    }
+
+    private void putGroup(Call call) {
+        String groupId = call.getParameter();
+        Map<String, ReservationRequest> requests = ReservationRequests.parseGroup(call.getBody());
+        call.<GroupStatus>callBroker(
+                callback -> broker.reserveGroup(getCustomer(call), groupId, requests, callback), group -> {
+                    group.getReservationsList().forEach(member -> counters.countSetup(member, call.getElapsedNanos()));
+                    sendGroup(call, getStatus(ReservationDocuments.getOutcome(group)), group);
+                });
+    }
+
+    private void getGroup(Call call) {
+        String groupId = call.getParameter();
+        call.<GroupStatus>callBroker(
+                callback -> broker.getGroup(getCustomer(call), groupId, callback),
+                group -> sendGroup(call, 200, group));
+    }
+
+    private void getRefund(Call call) {
+        String requestId = call.getParameter();
+        call.<Reservation>callBroker(
+                callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
+                reservation -> call.respond(
+                        Response.createJson(200, json -> ReservationDocuments.writeCredits(json, reservation))));
+    }
+
+    private void sendGroup(Call call, int status, GroupStatus group) {
+        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        call.respond(Response.createJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS)));
+    }
+
+    private static int getStatus(String outcome) {
+        return switch (outcome) {
+            case ReservationDocuments.CONFIRMED -> 201;
+            case ReservationDocuments.REFUSED -> 409;
+            default -> 202;
+        };
     }
 
     private void getReservation(Call call) {

@@ -1,0 +1,119 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Alternatives;
+import io.bwbroker.proto.Reservation;
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what would fit instead of an unavailable quote. The links that refused it cut every route, so nothing fits before the best
+ * of their own alternatives. That one is quoted next, until a quote is available.
+ */
+final class AlternativeSearch {
+    /** After this time from the start of the first quote, what has not been found is reported as absent. */
+    private static final long TIMEOUT_MS = 4500;
+
+    private enum Dimension {
+        MBPS,
+        EARLIER_START,
+        LATER_START;
+
+        /** Returns the variant of {@code request} that the alternative of one link suggests, if it is a step forward. */
+        @Nullable
+        Reservation createVariant(Reservation request, Alternatives link) {
+            if (this == MBPS) {
+                return link.getMaxMbps() > 0 && link.getMaxMbps() < request.getMbps()
+                        ? request.toBuilder().setMbps(link.getMaxMbps()).build()
+                        : null;
+            }
+            long startS = this == EARLIER_START ? link.getEarlierStartS() : link.getLaterStartS();
+            long nowS = request.getArrivalMs() / 1000;
+            boolean forward = this == EARLIER_START ? startS < request.getStartS() : startS > request.getStartS();
+            return forward && startS >= nowS && startS <= RequestResolver.getMaxStartS(nowS)
+                    ? request.toBuilder()
+                            .setStartS(startS)
+                            .setEndS(startS + request.getEndS() - request.getStartS())
+                            .build()
+                    : null;
+        }
+    }
+
+    private final Coordinator coordinator;
+    private final Reservation refused;
+    private final Call<Reservation> call;
+    private final Alternatives.Builder alternatives = Alternatives.newBuilder();
+    private int openDimensionCount = Dimension.values().length;
+
+    private AlternativeSearch(Coordinator coordinator, Reservation refused, Call<Reservation> call) {
+        this.coordinator = coordinator;
+        this.refused = refused;
+        this.call = call;
+    }
+
+    /** {@code result} is that of {@code quote}. An extension has a fixed bandwidth and start, and so no alternatives. */
+    static void answerWithAlternatives(
+            Coordinator coordinator, Quote quote, Reservation result, Call<Reservation> call) {
+        if (result.getPhase() == Reservation.Phase.CONFIRMED
+                || quote.getLinkAlternatives().isEmpty()
+                || result.getRequest().hasExtendedRequestId()) {
+            call.succeed(result);
+            return;
+        }
+        AlternativeSearch search = new AlternativeSearch(coordinator, result, call);
+        Scheduler scheduler = coordinator.getContext().scheduler();
+        scheduler.schedule(Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getNowMs()), search::answer);
+        for (Dimension dimension : Dimension.values()) {
+            search.quoteNextVariant(dimension, quote);
+        }
+    }
+
+    private void quoteNextVariant(Dimension dimension, Quote previous) {
+        Reservation request = previous.reservation;
+        Reservation variant = previous.getLinkAlternatives().stream()
+                .map(link -> dimension.createVariant(request, link))
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingLong(candidate -> request.getMbps()
+                        - candidate.getMbps()
+                        + Math.abs(candidate.getStartS() - request.getStartS())))
+                .orElse(null);
+        if (variant == null) {
+            finishDimension();
+            return;
+        }
+        try {
+            Quote quote = new Quote(
+                    coordinator, variant, new RequestResolver(coordinator.getContext()).createRouteSearch(variant));
+            quote.addListener(call, result -> onResult(dimension, quote, result));
+            coordinator.startNegotiation(quote);
+        } catch (InvalidInputException e) {
+            call.complete(e.toReply());
+        }
+    }
+
+    private void onResult(Dimension dimension, Quote quote, Reservation result) {
+        if (result.getPhase() != Reservation.Phase.CONFIRMED) {
+            quoteNextVariant(dimension, quote);
+            return;
+        }
+        switch (dimension) {
+            case MBPS -> alternatives.setMaxMbps(result.getMbps());
+            case EARLIER_START -> alternatives.setEarlierStartS(result.getStartS());
+            case LATER_START -> alternatives.setLaterStartS(result.getStartS());
+        }
+        finishDimension();
+    }
+
+    private void finishDimension() {
+        if (--openDimensionCount == 0) {
+            answer();
+        }
+    }
+
+    private void answer() {
+        call.succeed(refused.toBuilder().setAlternatives(alternatives).build());
+    }
+}

@@ -1,0 +1,211 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.Reply;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls about groups of reservations. */
+public record GroupHandler(LeaderContext context, Coordinator coordinator, CustomerHandler customers) {
+    private static final int MAX_BACKUP_DEPTH = 4;
+
+    /** {@code requests} are by request ID, in the order of the body. */
+    public void reserve(
+            String customer, String groupId, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
+        Identifiers.checkRequestId("group_id", groupId);
+        InvalidInputException.checkRange("number of reservations", requests.size(), 1, Limits.MAX_GROUP_SIZE);
+        Map<String, ReservationRequest> normalized = new LinkedHashMap<>();
+        requests.forEach((requestId, request) -> runForMember(requestId, () -> {
+            Identifiers.checkRequestId("request_id", requestId);
+            normalized.put(requestId, RequestSyntax.normalizeBooking(request));
+        }));
+        Group group = Group.newBuilder()
+                .setCustomer(customer)
+                .setGroupId(groupId)
+                .addAllRequestIds(requests.keySet())
+                .build();
+        List<ByteString> keys = new ArrayList<>(listMemberKeys(group));
+        keys.add(createKey(group));
+        normalized.values().stream()
+                .map(RequestSyntax::findReferencedId)
+                .filter(Objects::nonNull)
+                .forEach(requestId -> keys.add(StoreKeys.createReservationKey(customer, requestId)));
+        call.onTimeout(() -> answerPending(group, call));
+        loadKeys(keys.iterator(), call, () -> startOrJoin(group, normalized, call));
+    }
+
+    public void getGroup(String customer, String groupId, Call<GroupStatus> call) {
+        Identifiers.checkRequestId("group_id", groupId);
+        ByteString key = StoreKeys.createGroupKey(customer, groupId);
+        customers.load(key, call, () -> {
+            Group group = context.log().findGroup(key);
+            if (group == null) {
+                throw new InvalidInputException(
+                        Reply.Kind.NOT_FOUND, "group_id", "this origin has no group " + groupId);
+            }
+            loadKeys(
+                    listMemberKeys(group).iterator(),
+                    call,
+                    () -> answerAfter(group, customers::findUncertainCompletion, call));
+        });
+    }
+
+    private void startOrJoin(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
+        Group stored = context.log().findGroup(createKey(group));
+        List<Reservation> existing = listMembers(group);
+        if (stored == null && existing.isEmpty()) {
+            startGroup(group, requests, call);
+            return;
+        }
+        for (Reservation member : existing) {
+            if (!member.getGroupId().equals(group.getGroupId())
+                    || !member.getRequest().equals(requests.get(member.getRequestId()))) {
+                throw new InvalidInputException(
+                        Reply.Kind.PARAMETER_MISMATCH,
+                        "request_id",
+                        member.getRequestId() + " was used with different parameters or outside this group");
+            }
+        }
+        if (existing.size() != (stored == null ? group : stored).getRequestIdsCount()
+                || existing.size() != requests.size()) {
+            throw new InvalidInputException(
+                    Reply.Kind.PARAMETER_MISMATCH,
+                    "group_id",
+                    group.getGroupId() + " was used with other reservations");
+        }
+        if (stored == null) {
+            // A restore recovers the members, but not the list of them.
+            context.log().append(LogRecord.newBuilder().setGroup(group));
+        }
+        answerAfter(group, this::findPendingOperation, call);
+    }
+
+    private void startGroup(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
+        RequestResolver resolver = new RequestResolver(context);
+        List<Reservation> members = new ArrayList<>();
+        requests.forEach((requestId, request) -> runForMember(
+                requestId,
+                () -> members.add(resolver.resolve(group.getCustomer(), requestId, request).toBuilder()
+                        .setGroupId(group.getGroupId())
+                        .build())));
+        Set<String> changedIds = new HashSet<>();
+        for (Reservation member : members) {
+            if (customers.awaitOtherChange(member, call, () -> startOrJoin(group, requests, call))) {
+                return;
+            }
+            runForMember(member.getRequestId(), () -> checkMember(member, members, changedIds));
+        }
+        if (!customers.shedIfOverloaded(call)) {
+            context.log().appendAtomically(() -> {
+                context.log().append(LogRecord.newBuilder().setGroup(group));
+                members.forEach(
+                        member -> context.log().append(LogRecord.newBuilder().setReservation(member)));
+            });
+            new GroupSetup(coordinator, members).start();
+            answerAfter(group, this::findPendingOperation, call);
+        }
+    }
+
+    private void checkMember(Reservation member, List<Reservation> members, Set<String> changedIds) {
+        ReservationRequest request = member.getRequest();
+        String changedId = request.hasExtendedRequestId() ? member.getRootRequestId() : request.getReplaces();
+        if (!changedId.isEmpty() && !changedIds.add(changedId)) {
+            throw new InvalidInputException(
+                    request.hasReplaces() ? "replaces" : "extends", "another member also changes " + changedId);
+        }
+        Reservation primary = member;
+        for (int depth = 0; depth <= MAX_BACKUP_DEPTH; depth++) {
+            int index = GroupSetup.findPrimaryIndex(context, primary, members);
+            if (index < 0) {
+                RequestResolver resolver = new RequestResolver(context);
+                resolver.createRouteSearch(member, primary == member ? resolver.findPrimaryRoute(member) : null, false);
+                return;
+            }
+            primary = members.get(index);
+        }
+        throw new InvalidInputException(
+                "diverse_from", "forms a cycle, or a chain of more than " + MAX_BACKUP_DEPTH + " members");
+    }
+
+    /** Answers once {@code findOperation} returns null for every member. */
+    private void answerAfter(
+            Group group, Function<ByteString, @Nullable Operation> findOperation, Call<GroupStatus> call) {
+        for (ByteString key : listMemberKeys(group).reversed()) {
+            Operation operation = findOperation.apply(key);
+            if (operation != null) {
+                operation.addListener(call, _ -> answerAfter(group, findOperation, call));
+                return;
+            }
+        }
+        call.completeAfterBarrier(new Reply.Success<>(GroupStatus.newBuilder()
+                .setGroupId(group.getGroupId())
+                .addAllReservations(listMembers(group))
+                .build()));
+    }
+
+    private void answerPending(Group group, Call<GroupStatus> call) {
+        if (context.log().findGroup(createKey(group)) != null) {
+            answerAfter(group, customers::findUncertainCompletion, call);
+        }
+    }
+
+    private @Nullable Operation findPendingOperation(ByteString key) {
+        Reservation open = context.state().findOpenReservation(key);
+        return open == null || open.getPhase() == Reservation.Phase.RELEASING ? null : coordinator.findOperation(key);
+    }
+
+    private List<Reservation> listMembers(Group group) {
+        return listMemberKeys(group).stream()
+                .map(context.log()::findReservation)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void loadKeys(Iterator<ByteString> keys, Call<GroupStatus> call, Runnable handler) {
+        while (keys.hasNext()) {
+            ByteString key = keys.next();
+            if (!context.store().isResident(key)) {
+                context.prefetch(key, () -> loadKeys(keys, call, handler));
+                return;
+            }
+        }
+        call.runHandler(handler);
+    }
+
+    private static List<ByteString> listMemberKeys(Group group) {
+        return group.getRequestIdsList().stream()
+                .map(requestId -> StoreKeys.createReservationKey(group.getCustomer(), requestId))
+                .toList();
+    }
+
+    private static ByteString createKey(Group group) {
+        return StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId());
+    }
+
+    private static void runForMember(String requestId, Runnable action) {
+        try {
+            action.run();
+        } catch (InvalidInputException e) {
+            throw e.withPrefix("reservations[" + requestId + "].");
+        }
+    }
+}

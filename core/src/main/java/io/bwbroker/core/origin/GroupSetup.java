@@ -1,0 +1,352 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Iterables;
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.ledger.Requests;
+import io.bwbroker.core.routing.Exclusions;
+import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Siblings;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds every member of a group, and then decides all of them in one log entry. The members are held in parallel. Those that meet
+ * other holds are then held one at a time, with a list of their siblings, so that a domain can tell the group's own load from a
+ * race. In a race the younger group gives up all of its holds and starts again. See journal/groups.md.
+ */
+final class GroupSetup {
+    private static final long BASE_DEADLINE_MS = 7_000;
+    /** The members may have to be held one at a time. */
+    private static final long DEADLINE_MS_PER_MEMBER = 100;
+
+    private static final long MIN_BACKOFF_MS = 10;
+    private static final long MAX_BACKOFF_WINDOW_MS = 600;
+    /** How often a member that found no room beside its siblings is moved ahead of them. */
+    private static final int MAX_REORDER_COUNT = 3;
+
+    private record Vote(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {}
+
+    /** Collects the calls that wait for one member. */
+    private final class Member extends Operation {
+        final Reservation reservation;
+
+        @Nullable
+        Member primary;
+
+        boolean hasBackup;
+        boolean sequential;
+
+        @Nullable
+        MemberSetup setup;
+
+        @Nullable
+        Vote vote;
+
+        Member(Reservation reservation) {
+            super(Relations.createKey(reservation));
+            this.reservation = reservation;
+        }
+
+        boolean isReady() {
+            return setup == null && vote == null && (primary == null || primary.vote != null);
+        }
+
+        @Override
+        void onSignal(Signal signal) {}
+
+        @Override
+        void checkProgress(long nowMs) {
+            if (vote == null && nowMs - startMs >= BASE_DEADLINE_MS + DEADLINE_MS_PER_MEMBER * members.size()) {
+                refuseByOrigin(
+                        this, Refusal.Reason.TIMEOUT, "the group was not held within " + (nowMs - startMs) + " ms");
+            }
+        }
+    }
+
+    private final class MemberSetup extends Setup {
+        private final Member member;
+        private final AttemptContext attemptContext;
+        private boolean siblingsCanMove;
+
+        MemberSetup(Member member, RouteSearch search) {
+            super(
+                    GroupSetup.this.coordinator,
+                    GroupSetup.this.coordinator.createTemporaryKey(),
+                    member.reservation,
+                    search);
+            this.member = member;
+            this.attemptContext = member.sequential
+                    ? AttemptContext.newBuilder().setSiblings(listSiblings()).build()
+                    : AttemptContext.getDefaultInstance();
+        }
+
+        @Override
+        AttemptContext getAttemptContext() {
+            return attemptContext;
+        }
+
+        @Override
+        void observeRefusal(Refusal refusal) {
+            siblingsCanMove |= refusal.getRule().equals(Limits.GROUP_RULE)
+                    && members.stream().anyMatch(sibling -> canAvoidLink(sibling, refusal.getLink()));
+        }
+
+        @Override
+        void onAttemptSignal(Signal signal) {
+            boolean contended = signal.getType() == Signal.Type.QUEUED || signal.getType() == Signal.Type.BUSY;
+            boolean holdsNothing = attemptContext.getSiblings().getSequencesCount() == 0;
+            if (!contended || (member.sequential && (holdsNothing || signal.getMayWait()))) {
+                super.onAttemptSignal(signal);
+            } else if (member.sequential) {
+                restartAfterBackoff(member);
+            } else {
+                cancel();
+                member.setup = null;
+                member.sequential = true;
+                advance();
+            }
+        }
+
+        @Override
+        void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
+            coordinator.unregisterAttempt(local);
+            coordinator.removeOperation(this);
+            member.setup = null;
+            member.vote = new Vote(local, offers, accepted);
+            advance();
+        }
+
+        @Override
+        void finishRefused(Reservation refused, boolean byOrigin) {
+            if (siblingsCanMove
+                    && refused.getRefusal().getReason() == Refusal.Reason.CAPACITY
+                    && reorderCount++ < MAX_REORDER_COUNT) {
+                moveToFront(member);
+                restartAfterBackoff(member);
+            } else {
+                refuseGroup(member, refused, byOrigin);
+            }
+        }
+    }
+
+    private final Coordinator coordinator;
+    private final LeaderContext context;
+    /** In the order in which they are held. */
+    private final List<Member> members = new ArrayList<>();
+
+    private final long startMs;
+    private long roundStartMs;
+    private int roundCount;
+    private int reorderCount;
+
+    /** {@code reservations} are undecided and have no hold. A backup follows its primary, if that is among them. */
+    GroupSetup(Coordinator coordinator, List<Reservation> reservations) {
+        this.coordinator = coordinator;
+        this.context = coordinator.getContext();
+        this.startMs = context.getNowMs();
+        long arrivalMs = coordinator.takeGroupArrivalMs();
+        reservations.forEach(reservation -> members.add(
+                new Member(reservation.toBuilder().setArrivalMs(arrivalMs).build())));
+        for (Member member : members) {
+            int primaryIndex = findPrimaryIndex(context, member.reservation, reservations);
+            if (primaryIndex >= 0) {
+                member.primary = members.get(primaryIndex);
+                member.primary.hasBackup = true;
+            }
+        }
+    }
+
+    /** Returns the index of the member that is, or replaces, the reservation that {@code backup} is diverse from, or -1. */
+    static int findPrimaryIndex(LeaderContext context, Reservation backup, List<Reservation> members) {
+        ReservationRequest request = Requests.getEffective(backup);
+        if (!request.hasDiverseFrom()) {
+            return -1;
+        }
+        Reservation booked = context.log()
+                .findReservation(StoreKeys.createReservationKey(backup.getCustomer(), request.getDiverseFrom()));
+        String primaryId = booked == null
+                ? request.getDiverseFrom()
+                : new Relations(context).findSuccessor(booked).getRequestId();
+        return Iterables.indexOf(
+                members,
+                member -> member.getRequestId().equals(primaryId)
+                        || member.getRequest().getReplaces().equals(primaryId));
+    }
+
+    void start() {
+        members.forEach(coordinator::addOperation);
+        startRound();
+    }
+
+    private void startRound() {
+        roundStartMs = context.getNowMs();
+        advance();
+    }
+
+    private void advance() {
+        int round = roundCount;
+        for (Member member : members.stream()
+                .filter(member -> member.isReady() && !member.sequential)
+                .toList()) {
+            if (round == roundCount) {
+                startMember(member);
+            }
+        }
+        if (round == roundCount && members.stream().allMatch(member -> member.setup == null)) {
+            members.stream().filter(Member::isReady).findFirst().ifPresentOrElse(this::startMember, this::decideGroup);
+        }
+    }
+
+    private void startMember(Member member) {
+        RequestResolver resolver = new RequestResolver(context);
+        try {
+            Route primaryRoute = member.primary == null
+                    ? resolver.findPrimaryRoute(member.reservation)
+                    : Relations.getRoute(
+                            Objects.requireNonNull(member.primary.vote).accepted.build());
+            member.setup = new MemberSetup(
+                    member, resolver.createRouteSearch(member.reservation, primaryRoute, member.hasBackup));
+        } catch (InvalidInputException e) {
+            refuseByOrigin(member, Refusal.Reason.NO_ROUTE, String.valueOf(e.getMessage()));
+            return;
+        }
+        coordinator.startNegotiation(member.setup);
+    }
+
+    /** Returns whether {@code member} is held on {@code linkId}, and the directory has a route for it without that link. */
+    private boolean canAvoidLink(Member member, String linkId) {
+        Attempt attempt = member.vote == null ? null : member.vote.local.attempt();
+        return attempt != null
+                && attempt.getLinksList().contains(linkId)
+                && member.reservation.getPathCount() == 0
+                && context.getConfig()
+                                .getRouter()
+                                .findRoute(
+                                        attempt.getDomainsList().getLast(),
+                                        Exclusions.NONE.withLink(linkId),
+                                        _ -> true,
+                                        context.environment().getRandom())
+                        != null;
+    }
+
+    private Siblings.Builder listSiblings() {
+        return Siblings.newBuilder()
+                .addAllSequences(members.stream()
+                        .map(member -> member.vote)
+                        .filter(Objects::nonNull)
+                        .map(vote -> vote.local.attempt().getSequence())
+                        .toList());
+    }
+
+    private void moveToFront(Member member) {
+        members.remove(member);
+        members.addFirst(member);
+        members.forEach(other -> other.sequential = true);
+        if (member.primary != null) {
+            moveToFront(member.primary);
+        }
+    }
+
+    private void restartAfterBackoff(Member cause) {
+        long nowMs = context.getNowMs();
+
+        abortMembers();
+        // Only the member that met the race goes first, so that the group holds nothing until that race is over.
+        if (reorderCount == 0) {
+            moveToFront(cause);
+        }
+        long windowMs = Math.min(MAX_BACKOFF_WINDOW_MS, Math.max(MIN_BACKOFF_MS, nowMs - roundStartMs) * roundCount);
+        int round = roundCount;
+        context.scheduler()
+                .schedule(MIN_BACKOFF_MS + context.environment().getRandom().nextLong(windowMs), () -> {
+                    if (round == roundCount) {
+                        startRound();
+                    }
+                });
+    }
+
+    private void abortMembers() {
+        roundCount++;
+        for (Member member : members) {
+            if (member.setup != null) {
+                member.setup.cancel();
+            } else if (member.vote != null) {
+                coordinator.getParticipant().sendFromOrigin(member.vote.local, Signal.Type.ABORT);
+            }
+            member.setup = null;
+            member.vote = null;
+        }
+    }
+
+    private void decideGroup() {
+        long byteCount = 0;
+        for (Member member : members) {
+            Vote vote = Objects.requireNonNull(member.vote);
+            // The commit record repeats the offers, and its receipt the request.
+            byteCount += 2L
+                            * coordinator
+                                    .getRelations()
+                                    .createRecord(vote.accepted
+                                            .clone()
+                                            .setPhase(Reservation.Phase.COMMITTING)
+                                            .build())
+                                    .build()
+                                    .getSerializedSize()
+                    + 2L * vote.local.key().size()
+                    + vote.offers.stream().mapToInt(Offer::getSerializedSize).sum();
+        }
+        if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
+            refuseByOrigin(
+                    members.getFirst(),
+                    Refusal.Reason.POLICY,
+                    "the group needs " + byteCount + " bytes in one log entry; split it");
+            return;
+        }
+        roundCount++;
+        context.log()
+                .appendAtomically(() -> members.forEach(member -> {
+                    Vote vote = Objects.requireNonNull(member.vote);
+                    coordinator.decide(member, vote.local, vote.offers, vote.accepted);
+                }));
+    }
+
+    private void refuseByOrigin(Member member, Refusal.Reason reason, String detail) {
+        refuseGroup(
+                member,
+                coordinator.createRefused(
+                        member.reservation,
+                        Refusal.newBuilder().setReason(reason).setDetail(detail)),
+                true);
+    }
+
+    private void refuseGroup(Member cause, Reservation refused, boolean byOrigin) {
+        abortMembers();
+        Refusal.Builder refusal = Refusal.newBuilder()
+                .setReason(Refusal.Reason.POLICY)
+                .setRule(Limits.GROUP_RULE)
+                .setDetail("the group was refused because " + refused.getRequestId() + " was");
+        context.log()
+                .appendAtomically(() -> members.forEach(member -> {
+                    Reservation outcome =
+                            member == cause ? refused : coordinator.createRefused(member.reservation, refusal);
+                    coordinator.removeOperation(member);
+                    coordinator
+                            .appendRefusal(outcome, member != cause || byOrigin)
+                            .afterCommit(() -> member.notifyListeners(outcome));
+                }));
+    }
+}

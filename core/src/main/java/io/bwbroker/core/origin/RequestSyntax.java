@@ -1,0 +1,140 @@
+package io.bwbroker.core.origin;
+
+import static io.bwbroker.core.InvalidInputException.checkRange;
+
+import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.proto.ReservationRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of a request that depend on neither time nor state. They throw {@link InvalidInputException}. */
+final class RequestSyntax {
+    private static final int MAX_LABEL_COUNT = 16;
+    private static final int MAX_LABEL_VALUE_BYTES = 256;
+
+    private RequestSyntax() {}
+
+    /** Returns the form in which retries are compared. */
+    static ReservationRequest normalize(ReservationRequest received) {
+        ReservationRequest request = removeEmptyPaths(received);
+        checkLabels(request.getLabelsMap());
+        if (request.hasExtendedRequestId()) {
+            checkExtension(request);
+        } else if (request.hasReplaces()) {
+            Identifiers.checkRequestId("replaces", request.getReplaces());
+            checkRange("mbps", request.hasMbps() ? request.getMbps() : 1, 1, Limits.MAX_MBPS);
+        } else {
+            checkPresent("source", request.hasSource());
+            checkPresent("destination", request.hasDestination());
+            checkPresent("mbps", request.hasMbps());
+            Identifiers.checkName("source", request.getSource());
+            Identifiers.checkName("destination", request.getDestination());
+            checkRange("mbps", request.getMbps(), 1, Limits.MAX_MBPS);
+        }
+        if (request.hasDiverseFrom()) {
+            Identifiers.checkRequestId("diverse_from", request.getDiverseFrom());
+        }
+        checkRange("max_price_micros", request.getMaxPriceMicros(), 0, Long.MAX_VALUE);
+        if (request.hasDurationS() ? request.hasEndS() : !request.hasEndS() && !request.hasReplaces()) {
+            throw new InvalidInputException("duration_s", "exactly one of duration_s and end is required");
+        }
+        if (request.hasDurationS()) {
+            checkRange("duration_s", request.getDurationS(), 1, Limits.MAX_DURATION_S);
+        } else if (request.hasStartS() && request.hasEndS()) {
+            return request.toBuilder()
+                    .clearEndS()
+                    .setDurationS(computeDurationS(request.getStartS(), request.getEndS()))
+                    .build();
+        }
+        return request;
+    }
+
+    /** As {@link #normalize}, for a request that is no quote. */
+    static ReservationRequest normalizeBooking(ReservationRequest request) {
+        if (request.getAlternatives()) {
+            throw new InvalidInputException("alternatives", "is only for POST /v1/quotes");
+        }
+        return normalize(request);
+    }
+
+    /** Generated clients send an empty list for a list that was not set. */
+    static ReservationRequest removeEmptyPaths(ReservationRequest request) {
+        if (request.hasPath() && request.getPath().getLinksCount() == 0) {
+            return removeEmptyPaths(request.toBuilder().clearPath().build());
+        }
+        return request.hasDiverseFromPath() && request.getDiverseFromPath().getLinksCount() == 0
+                ? request.toBuilder().clearDiverseFromPath().build()
+                : request;
+    }
+
+    /** Returns the ID of the reservation that {@code request} refers to, or null. */
+    static @Nullable String findReferencedId(ReservationRequest request) {
+        if (request.hasExtendedRequestId()) {
+            return request.getExtendedRequestId();
+        }
+        if (request.hasReplaces()) {
+            return request.getReplaces();
+        }
+        return request.hasDiverseFrom() ? request.getDiverseFrom() : null;
+    }
+
+    static long computeDurationS(long startS, long endS) {
+        long durationS = endS - startS;
+        if (endS <= startS || durationS < 1 || durationS > Limits.MAX_DURATION_S) {
+            throw new InvalidInputException(
+                    "end", "must be after the start, by at most " + Limits.MAX_DURATION_S + " s");
+        }
+        return durationS;
+    }
+
+    private static void checkLabels(Map<String, String> labels) {
+        checkRange("number of labels", labels.size(), 0, MAX_LABEL_COUNT);
+        for (Map.Entry<String, String> label : labels.entrySet()) {
+            String name = label.getKey();
+            Identifiers.checkName("labels", name);
+            if (name.contains(":")) {
+                throw new InvalidInputException(
+                        "labels", "the name " + name + " has a colon, which ends the name in a filter");
+            }
+            if (label.getValue()
+                    .codePoints()
+                    .anyMatch(code -> Character.isISOControl(code) || Character.getType(code) == Character.SURROGATE)) {
+                throw new InvalidInputException("labels." + name, "has a control character or an unpaired surrogate");
+            }
+            checkRange(
+                    "bytes of labels." + name,
+                    label.getValue().getBytes(StandardCharsets.UTF_8).length,
+                    1,
+                    MAX_LABEL_VALUE_BYTES);
+        }
+    }
+
+    private static void checkExtension(ReservationRequest request) {
+        Identifiers.checkRequestId("extends", request.getExtendedRequestId());
+        checkNotInExtension("replaces", request.hasReplaces());
+        checkNotInExtension("source", request.hasSource());
+        checkNotInExtension("destination", request.hasDestination());
+        checkNotInExtension("mbps", request.hasMbps());
+        checkNotInExtension("start", request.hasStartS());
+        checkNotInExtension("path", request.hasPath());
+        checkNotInExtension("diverse_from", request.hasDiverseFrom());
+        checkNotInExtension("diverse_from_path", request.hasDiverseFromPath());
+        checkNotInExtension("protectable", request.getProtectable());
+    }
+
+    private static void checkNotInExtension(String field, boolean present) {
+        if (present) {
+            throw new InvalidInputException(
+                    field, "cannot be combined with extends, which takes it from the other reservation");
+        }
+    }
+
+    private static void checkPresent(String field, boolean present) {
+        if (!present) {
+            throw new InvalidInputException(field, "is required");
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.core.Limits;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Refusal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the holds in the way of a group's member. Its siblings never go away, and an older request must not be waited for. */
+record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible verdict) {
+    /** Returns the refusal if committed reservations and the siblings alone leave no room, or null. */
+    @Nullable
+    Refusal findRefusal() {
+        List<Allocation> ignored = listForeignHolds(_ -> true);
+        return verdict.allocation().getLinksList().stream()
+                .filter(linkId -> !state.getLinks().hasRoomOnLink(linkId, verdict.allocation(), ignored))
+                .findFirst()
+                .map(linkId -> local.createRefusal(
+                                Refusal.Reason.CAPACITY,
+                                "committed reservations and the rest of the group leave less than "
+                                        + verdict.allocation().getMbps() + " Mbps on " + linkId)
+                        .setLink(linkId)
+                        .setRule(Limits.GROUP_RULE)
+                        .build())
+                .orElse(null);
+    }
+
+    /** Returns whether only younger requests and the group's own aborted holds are in the way. A group that waits for no others is in no cycle of waiting. */
+    boolean mayWait() {
+        return state.getLinks()
+                .hasRoom(
+                        verdict.allocation(),
+                        listForeignHolds(other -> ContentionQueue.ARRIVAL_ORDER.compare(local.attempt(), other) <= 0));
+    }
+
+    /** Also returns the load that the attempt shares with the allocation that it replaces. */
+    private List<Allocation> listForeignHolds(Predicate<Attempt> filter) {
+        Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
+        List<Allocation> allocations = new ArrayList<>();
+        for (Hold hold : state.getHolds().getHolds()) {
+            if (!Collections.disjoint(
+                    hold.getAllocation().getLinksList(), verdict.allocation().getLinksList())) {
+                Attempt other = LocalAttempt.parseStored(hold.getAttempt(), local.getDomain())
+                        .attempt();
+                boolean sibling = other.getDomains(0).equals(local.attempt().getDomains(0))
+                        && siblings.contains(other.getSequence());
+                if (!sibling && filter.test(other)) {
+                    allocations.add(hold.getAllocation());
+                }
+            }
+        }
+        if (verdict.replacement() != null) {
+            allocations.add(verdict.replacement().getOverlap());
+        }
+        return allocations;
+    }
+}

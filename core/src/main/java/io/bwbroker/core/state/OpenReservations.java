@@ -1,0 +1,106 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.store.KeyValueView;
+import io.bwbroker.core.store.StoreKeys;
+import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The reservations of this origin that are undecided, committing or releasing, by store key. */
+public final class OpenReservations {
+    private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
+    /** For each reservation whose replacement or next extension is undecided, the key of that request. */
+    private final Map<ByteString, ByteString> undecidedChanges = new HashMap<>();
+
+    /** Returns the keys of the reservations that no other request may change while {@code reservation} is undecided. */
+    public static List<ByteString> listChangedKeys(Reservation reservation) {
+        ReservationRequest request = reservation.getRequest();
+        if (!request.hasReplaces() && !request.hasExtendedRequestId()) {
+            return List.of();
+        }
+        return Stream.of(request.getReplaces(), request.getExtendedRequestId(), reservation.getRootRequestId())
+                .filter(requestId -> !requestId.isEmpty())
+                .distinct()
+                .map(requestId -> StoreKeys.createReservationKey(reservation.getCustomer(), requestId))
+                .toList();
+    }
+
+    public Collection<Reservation> listAll() {
+        return Collections.unmodifiableCollection(reservationsByKey.values());
+    }
+
+    public @Nullable Reservation find(ByteString key) {
+        return reservationsByKey.get(key);
+    }
+
+    /** Returns the key of the undecided request that replaces or extends the reservation with {@code key}. */
+    public @Nullable ByteString findUndecidedChange(ByteString key) {
+        return undecidedChanges.get(key);
+    }
+
+    void load(KeyValueView store) {
+        store.scan(
+                Table.OPEN_RESERVATION.getFirstKey(),
+                Table.OPEN_RESERVATION.getEndKey(),
+                Reservation.parser(),
+                reservation -> {
+                    setOpen(
+                            StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId()),
+                            reservation);
+                    return true;
+                });
+    }
+
+    void complete(ByteString key, Transaction transaction) {
+        Reservation open = Objects.requireNonNull(find(key), "the completed reservation is not open");
+        Reservation.Phase phase = open.getPhase() == Reservation.Phase.COMMITTING
+                ? Reservation.Phase.CONFIRMED
+                : Reservation.Phase.RELEASED;
+        put(open.toBuilder().setPhase(phase).build(), transaction);
+    }
+
+    /** Stores {@code reservation} in any phase. */
+    void put(Reservation reservation, Transaction transaction) {
+        ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+        ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
+        boolean open = switch (reservation.getPhase()) {
+            case UNDECIDED, COMMITTING, RELEASING -> true;
+            case CONFIRMED, RELEASED, REFUSED, UNRECOGNIZED -> false;
+        };
+        Reservation previous = setOpen(key, open ? reservation : null);
+        transaction.onRollback(() -> setOpen(key, previous));
+        transaction.put(key, reservation);
+        if (previous != null) {
+            transaction.delete(openKey);
+        }
+        if (open) {
+            transaction.insert(openKey, reservation);
+        }
+    }
+
+    private @Nullable Reservation setOpen(ByteString key, @Nullable Reservation reservation) {
+        Reservation previous =
+                reservation == null ? reservationsByKey.remove(key) : reservationsByKey.put(key, reservation);
+        if (previous != null) {
+            for (ByteString changedKey : listChangedKeys(previous)) {
+                undecidedChanges.remove(changedKey, key);
+            }
+        }
+        if (reservation != null && reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+            for (ByteString changedKey : listChangedKeys(reservation)) {
+                undecidedChanges.put(changedKey, key);
+            }
+        }
+        return previous;
+    }
+}

@@ -1,0 +1,149 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.Call;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GroupTest {
+    private Scenario scenario = Scenario.startChain();
+
+    @Test
+    void groupThatExceedsALinkIsRefusedWithoutCharges() {
+        Call<GroupStatus> call = reserve("d0", "g", createRequests("g", "d0", "d2", 4, 3_000));
+        scenario.runForMs(2_000);
+
+        assertThat(call.getValue().getReservationsList())
+                .extracting(member -> member.getRefusal().getReason())
+                .containsExactlyInAnyOrder(
+                        Refusal.Reason.CAPACITY, Refusal.Reason.POLICY, Refusal.Reason.POLICY, Refusal.Reason.POLICY);
+        scenario.finishAndExpect("g-0", Phase.REFUSED);
+    }
+
+    @Test
+    void membersSpreadOverRoutesAndBackupsAreDiverse() {
+        scenario = new Scenario(
+                Scenario.createChain().addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS),
+                BrokerOptions.DEFAULT,
+                Set.of());
+        Map<String, ReservationRequest> requests = createRequests("g", "d0", "d2", 4, 4_000);
+        requests.put("feed", Scenario.createRequest("d0", "d2", 2_000));
+        requests.put(
+                "backup",
+                Scenario.createRequest("d0", "d2", 2_000).toBuilder()
+                        .setDiverseFrom("feed")
+                        .build());
+        Call<GroupStatus> call = reserve("d0", "g", requests);
+        scenario.runForMs(2_000);
+
+        assertThat(call.getValue().getReservationsList())
+                .extracting(Reservation::getPhase)
+                .hasSize(6)
+                .containsOnly(Phase.CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void racingGroupsFromBothEndsFillTheLinks(ContentionPolicy policy) {
+        scenario = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT.withContentionPolicy(policy), Set.of());
+        List<Call<GroupStatus>> calls = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            String originId = index % 2 == 0 ? "d0" : "d2";
+            calls.add(reserve(
+                    originId,
+                    "g" + index,
+                    createRequests("g" + index, originId, index % 2 == 0 ? "d2" : "d0", 6, 500)));
+        }
+        scenario.runForMs(4_900);
+
+        List<Reservation> members = calls.stream()
+                .flatMap(call -> call.getValue().getReservationsList().stream())
+                .toList();
+        assertThat(members)
+                .filteredOn(member -> member.getPhase() == Phase.CONFIRMED)
+                .hasSize(18);
+        assertThat(members)
+                .filteredOn(member -> member.getRefusal().getReason() == Refusal.Reason.CAPACITY)
+                .hasSize(37);
+        scenario.checked.healAndCheckProgress();
+    }
+
+    @Test
+    void commitWaitsForTheDecisionAndANewLeaderStartsAgain() {
+        scenario.dropTypes(Signal.Type.HELD);
+        reserve("d0", "g", createRequests("g", "d0", "d2", 3, 3_000));
+        scenario.settle();
+        scenario.blockCommits("d0");
+        scenario.dropTypes();
+        scenario.runForMs(1_000);
+        assertThat(scenario.listSent("d1", "d0", Signal.Type.HELD)).hasSizeGreaterThanOrEqualTo(3);
+        assertThat(scenario.listSent("d0", "d1", Signal.Type.COMMIT)).isEmpty();
+
+        scenario.crashLeader("d0");
+        scenario.finishAndExpect("g-2", Phase.CONFIRMED);
+    }
+
+    @Test
+    void wholeMatchMovesOnFullLinks() {
+        reserve("d0", "g", createRequests("g", "d0", "d2", 5, 2_000));
+        scenario.settle();
+        Map<String, ReservationRequest> moves = new LinkedHashMap<>();
+        for (int index = 0; index < 5; index++) {
+            moves.put(
+                    "moved-" + index,
+                    ReservationRequest.newBuilder()
+                            .setReplaces("g-" + index)
+                            .setDurationS(7_200)
+                            .build());
+        }
+        Call<GroupStatus> call = reserve("d0", "moved", moves);
+        scenario.runForMs(300);
+
+        assertThat(call.getValue().getReservationsList())
+                .extracting(Reservation::getPhase)
+                .containsOnly(Phase.CONFIRMED);
+        scenario.finishAndExpect("g-4", Phase.RELEASED);
+    }
+
+    @Test
+    void retryWithOtherMembersIsAMismatch() {
+        reserve("d0", "g", createRequests("g", "d0", "d2", 2, 1_000));
+        List<Call<GroupStatus>> calls = List.of(
+                reserve("d0", "g", createRequests("g", "d0", "d2", 1, 1_000)),
+                reserve("d0", "g", createRequests("g", "d0", "d2", 2, 2_000)),
+                reserve("d0", "g", createRequests("h", "d0", "d2", 2, 1_000)),
+                reserve("d0", "h", createRequests("g", "d0", "d2", 2, 1_000)));
+        scenario.settle();
+
+        assertThat(calls)
+                .allSatisfy(call -> assertThat(call.getReply()).asString().contains("PARAMETER_MISMATCH"));
+    }
+
+    private Call<GroupStatus> reserve(String originId, String groupId, Map<String, ReservationRequest> requests) {
+        return scenario.client.reserveGroup(scenario.getLeader(originId), groupId, requests);
+    }
+
+    private static Map<String, ReservationRequest> createRequests(
+            String prefix, String originId, String lastId, int count, long mbps) {
+        Map<String, ReservationRequest> requests = new LinkedHashMap<>();
+        for (int index = 0; index < count; index++) {
+            requests.put(prefix + "-" + index, Scenario.createRequest(originId, lastId, mbps));
+        }
+        return requests;
+    }
+}
