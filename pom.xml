@@ -11,8 +11,10 @@
   <modules>
     <module>core</module>
     <module>client</module>
+    <module>raft</module>
     <module>node</module>
     <module>cli</module>
+    <module>lab</module>
     <module>simulation</module>
   </modules>
 
@@ -78,7 +80,17 @@
       </dependency>
       <dependency>
         <groupId>io.bwbroker</groupId>
+        <artifactId>bwbroker-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bwbroker</groupId>
         <artifactId>bwbroker-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bwbroker</groupId>
+        <artifactId>bwbroker-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

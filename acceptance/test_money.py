@@ -3,6 +3,7 @@
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from signal import SIGTERM
 
 from acceptance.case import ClusterTestCase, create_request_id
@@ -11,12 +12,16 @@ from acceptance.second_customer import run_second_customer
 from acceptance.times import HOUR_S, format_time, parse_time
 from acceptance.topologies import PAIR
 
+FAULTY_MAIN_CLASS = "io.bwbroker.lab.chaos.FaultyNodeMain"
+
 
 def restart_domain(cluster: Cluster, domain_id: str, setting: str) -> None:
     nodes = cluster.list_nodes(domain_id)
     signal_nodes(nodes, SIGTERM)
     for node in nodes:
-        node.start_process([node.command[0], f"-Dbwbroker.{setting}", *node.command[1:]])
+        java, *flags, node_jar, _, config_file = node.command
+        class_path = f"{node_jar}:{Path(node_jar).with_name('bwbroker-lab.jar')}"
+        node.start_process([java, f"-Dbwbroker.{setting}", *flags, class_path, FAULTY_MAIN_CLASS, config_file])
     cluster.wait_until_ready()
 
 

@@ -1,26 +1,21 @@
 package io.bwbroker.cli;
 
-import io.bwbroker.cli.audit.AuditCommand;
-import io.bwbroker.cli.bench.BenchCommand;
+import io.bwbroker.cli.booking.DirectoryCommand;
+import io.bwbroker.cli.booking.GetCommand;
+import io.bwbroker.cli.booking.ListCommand;
+import io.bwbroker.cli.booking.QuoteCommand;
+import io.bwbroker.cli.booking.ReleaseCommand;
+import io.bwbroker.cli.booking.ReserveCommand;
+import io.bwbroker.cli.booking.schedule.BookCommand;
+import io.bwbroker.cli.booking.statement.StatementCommand;
 import io.bwbroker.cli.carrier.CarrierCommand;
-import io.bwbroker.cli.chaos.ChaosCommand;
-import io.bwbroker.cli.cluster.ClusterCommand;
+import io.bwbroker.cli.carrier.NodeCommand;
+import io.bwbroker.cli.carrier.reconcile.ReconcileCommand;
 import io.bwbroker.cli.console.ConsoleCommand;
-import io.bwbroker.cli.demo.DemoCommand;
-import io.bwbroker.cli.node.NodeCommand;
-import io.bwbroker.cli.reconcile.ReconcileCommand;
-import io.bwbroker.cli.reservation.DirectoryCommand;
-import io.bwbroker.cli.reservation.GetCommand;
-import io.bwbroker.cli.reservation.ListCommand;
-import io.bwbroker.cli.reservation.QuoteCommand;
-import io.bwbroker.cli.reservation.ReleaseCommand;
-import io.bwbroker.cli.reservation.ReserveCommand;
-import io.bwbroker.cli.schedule.BookCommand;
-import io.bwbroker.cli.statement.StatementCommand;
-import io.bwbroker.cli.topology.TopologyCommand;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerException;
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.node.config.ConfigException;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.node.json.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -31,7 +26,7 @@ import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The {@code bwbroker} command. */
+/** The commands of customers and carriers. The lab adds its own to them. */
 @Command(
         name = "bwbroker",
         mixinStandardHelpOptions = true,
@@ -39,11 +34,8 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         description = "Reserves bandwidth end to end across independently run networks.",
         subcommands = {
-            DemoCommand.class,
-            ClusterCommand.class,
             NodeCommand.class,
             CarrierCommand.class,
-            TopologyCommand.class,
             ReserveCommand.class,
             QuoteCommand.class,
             GetCommand.class,
@@ -53,10 +45,7 @@ import picocli.CommandLine.Command;
             BookCommand.class,
             StatementCommand.class,
             ConsoleCommand.class,
-            BenchCommand.class,
-            AuditCommand.class,
             ReconcileCommand.class,
-            ChaosCommand.class,
             AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,
         })
@@ -67,9 +56,13 @@ public final class Main {
         System.exit(createCommandLine().execute(arguments));
     }
 
-    /** Returns the command with the error handling of the real program, for tests that run it in their own JVM. */
-    public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+    /** Returns the command with its error handling, and with {@code extraCommands} as further subcommands. */
+    public static CommandLine createCommandLine(Class<?>... extraCommands) {
+        CommandLine commandLine = new CommandLine(new Main());
+        for (Class<?> command : extraCommands) {
+            commandLine.addSubcommand(command);
+        }
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Main::reportUsageError)

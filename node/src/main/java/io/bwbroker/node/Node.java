@@ -1,25 +1,25 @@
 package io.bwbroker.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.bwbroker.core.Broker;
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.NodeSettings;
-import io.bwbroker.core.warmup.WarmUp;
-import io.bwbroker.node.api.ApiContext;
-import io.bwbroker.node.api.ApiServer;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.NodeSettings;
+import io.bwbroker.core.broker.Broker;
+import io.bwbroker.core.broker.warmup.WarmUp;
 import io.bwbroker.node.config.NodeConfig;
-import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.peer.PeerNetwork;
-import io.bwbroker.node.replication.RaftReplica;
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaDirectory;
-import io.bwbroker.node.replication.ReplicaEnvironment;
-import io.bwbroker.node.replication.ReplicaOptions;
-import io.bwbroker.node.replication.ReplicaStorage;
+import io.bwbroker.node.routes.ApiServer;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.raft.replica.RaftReplica;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaDirectory;
+import io.bwbroker.raft.replica.ReplicaEnvironment;
+import io.bwbroker.raft.replica.ReplicaOptions;
+import io.bwbroker.raft.replica.ReplicaStorage;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -67,7 +67,7 @@ final class Node {
     private boolean running = true;
 
     /** Locks the data directory and restores the state. {@code properties} holds the {@code bwbroker.*} settings. */
-    Node(NodeConfig config, Properties properties, Consumer<Throwable> fatalErrorHandler) {
+    Node(NodeConfig config, Properties properties, NodePlatform platform, Consumer<Throwable> fatalErrorHandler) {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
 
@@ -80,8 +80,8 @@ final class Node {
         ReplicaStorage storage = directory.getStorage();
         peers = new PeerNetwork(config, identity, eventLoop, edgeLoop, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);
-        FaultInjection faults = FaultInjection.fromProperties(properties);
-        environment = new NodeEnvironment(peers, faults, eventLoop, worker);
+
+        environment = new NodeEnvironment(peers, platform, eventLoop, worker);
         broker = new Broker(
                 config.domain(),
                 this::readBootstrapConfig,

@@ -1,26 +1,24 @@
 package io.bwbroker.node;
 
-import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.node.peer.Neighbours;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.node.peer.PeerNetwork;
-import io.bwbroker.node.replication.Replica;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.raft.replica.Replica;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the broker real clocks, randomness and the peer network. */
 final class NodeEnvironment implements BrokerEnvironment {
     private final PeerNetwork peers;
-    private final FaultInjection faults;
+    private final NodePlatform platform;
     private final EventLoop eventLoop;
     private final RuleCompiler ruleCompiler;
     private final EventLog eventLog;
@@ -30,9 +28,9 @@ final class NodeEnvironment implements BrokerEnvironment {
     private @Nullable Replica replica;
     private Runnable configListener = () -> {};
 
-    NodeEnvironment(PeerNetwork peers, FaultInjection faults, EventLoop eventLoop, Executor worker) {
+    NodeEnvironment(PeerNetwork peers, NodePlatform platform, EventLoop eventLoop, Executor worker) {
         this.peers = peers;
-        this.faults = faults;
+        this.platform = platform;
         this.eventLoop = eventLoop;
         this.ruleCompiler = new RuleCompiler(worker);
         this.eventLog = new EventLog(worker, this::getMonotonicMs);
@@ -59,7 +57,7 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public long getLocalTimeMs() {
-        return System.currentTimeMillis() + faults.clockOffsetMs();
+        return platform.getLocalTimeMs();
     }
 
     @Override
@@ -74,15 +72,7 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public void sendSignal(String domainId, Signal signal) {
-        Neighbours neighbours = peers.getNeighbours();
-        for (int copyCount = faults.drawCopyCount(random); copyCount > 0; copyCount--) {
-            if (faults.signalDelayMs() == 0) {
-                neighbours.sendSignal(domainId, signal);
-            } else {
-                eventLoop.schedule(
-                        () -> neighbours.sendSignal(domainId, signal), faults.signalDelayMs(), TimeUnit.MILLISECONDS);
-            }
-        }
+        platform.sendSignal(peers.getNeighbours(), eventLoop, domainId, signal);
     }
 
     @Override

@@ -16,22 +16,29 @@ public final class NodeMain {
 
     /** Returns only after the node has stopped, because {@code bwbroker node} then exits. */
     public static void main(String[] arguments) throws InterruptedException {
+        run(arguments, NodePlatform.SYSTEM);
+    }
+
+    public static void run(String[] arguments, NodePlatform platform) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> stopOnFatalError(failure));
         // Netty looks up its thread-local state in every iteration of the event loop, which this class makes a field
         // access.
-        Thread stateThread = new FastThreadLocalThread(() -> runNode(arguments), "state");
+        Thread stateThread = new FastThreadLocalThread(() -> runNode(arguments, platform), "state");
         stateThread.start();
         stateThread.join();
     }
 
-    private static void runNode(String[] arguments) {
+    private static void runNode(String[] arguments, NodePlatform platform) {
         Node node;
         try {
             if (arguments.length != 1) {
                 throw new IllegalArgumentException("expected one argument, the node's configuration file");
             }
             node = new Node(
-                    NodeConfigFile.read(Path.of(arguments[0])), System.getProperties(), NodeMain::stopOnFatalError);
+                    NodeConfigFile.read(Path.of(arguments[0])),
+                    System.getProperties(),
+                    platform,
+                    NodeMain::stopOnFatalError);
             node.start();
         } catch (IOException | RuntimeException failure) {
             System.err.println("error: " + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));

@@ -2,11 +2,11 @@ package io.bwbroker.cli.carrier;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.bwbroker.cli.cluster.DomainDirectory;
+import io.bwbroker.cli.support.nodes.DomainDirectory;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.Pem;
-import io.bwbroker.node.storage.DurableFiles;
+import io.bwbroker.raft.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

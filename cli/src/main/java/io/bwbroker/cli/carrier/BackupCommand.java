@@ -1,12 +1,12 @@
 package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.cli.CommandException;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.node.backup.Backup;
 import io.bwbroker.node.backup.OfflineBackup;
-import io.bwbroker.node.storage.CorruptDataException;
-import io.bwbroker.node.storage.DurableFiles;
+import io.bwbroker.raft.storage.CorruptDataException;
+import io.bwbroker.raft.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

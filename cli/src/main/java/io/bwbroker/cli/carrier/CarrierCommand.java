@@ -1,9 +1,9 @@
 package io.bwbroker.cli.carrier;
 
-import io.bwbroker.cli.cluster.LocalCluster;
-import io.bwbroker.cli.topology.DocumentFile;
+import io.bwbroker.cli.support.nodes.DocumentFile;
+import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.core.config.ConfigValidator;
-import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.proto.DomainDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;

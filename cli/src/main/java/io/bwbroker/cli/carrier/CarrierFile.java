@@ -1,12 +1,12 @@
 package io.bwbroker.cli.carrier;
 
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.cluster.Placement;
-import io.bwbroker.cli.topology.DocumentFile;
-import io.bwbroker.cli.topology.Federation;
-import io.bwbroker.cli.topology.FederationParser;
-import io.bwbroker.node.config.JsonReader;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.nodes.DocumentFile;
+import io.bwbroker.cli.support.nodes.Federation;
+import io.bwbroker.cli.support.nodes.FederationParser;
+import io.bwbroker.cli.support.nodes.Placement;
 import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.json.JsonReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.cli.CommandException;
 import io.bwbroker.cli.carrier.Authorities.Stage;
-import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.client.OperatorClient;

@@ -1,8 +1,8 @@
 package io.bwbroker.cli.carrier;
 
-import io.bwbroker.cli.cluster.ClusterDirectory;
-import io.bwbroker.cli.cluster.ClusterManifest;
-import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.nodes.ClusterDirectory;
 import io.bwbroker.client.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.cli.text.TimeOptions;
+import io.bwbroker.cli.support.text.TimeOptions;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package io.bwbroker.cli.carrier;
 
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.Poller;
-import io.bwbroker.cli.cluster.ClusterManifest.Domain;
-import io.bwbroker.cli.cluster.ClusterManifest.Node;
-import io.bwbroker.cli.cluster.LocalCluster;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest.Node;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Poller;
+import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;

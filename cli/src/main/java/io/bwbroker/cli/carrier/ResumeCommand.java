@@ -1,8 +1,8 @@
 package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.Poller;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Poller;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.proto.Terms;
 import java.io.IOException;

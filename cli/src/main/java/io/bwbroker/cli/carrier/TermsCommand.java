@@ -2,9 +2,9 @@ package io.bwbroker.cli.carrier;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.bwbroker.cli.topology.DocumentFile;
-import io.bwbroker.cli.topology.FederationParser;
-import io.bwbroker.node.config.ProtoJson;
+import io.bwbroker.cli.support.nodes.DocumentFile;
+import io.bwbroker.cli.support.nodes.FederationParser;
+import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.proto.Terms;
 import java.io.IOException;
 import java.nio.file.Path;

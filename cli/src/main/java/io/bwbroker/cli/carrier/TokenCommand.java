@@ -1,7 +1,7 @@
 package io.bwbroker.cli.carrier;
 
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.support.Connection;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;

@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 /** A picocli mixin with the options of the console. A new instance has the defaults. */
 public final class ConsoleOptions {
-    enum View {
+    public enum View {
         ALL,
         CUSTOMER,
         OPERATOR
@@ -19,13 +19,13 @@ public final class ConsoleOptions {
             names = "--view",
             paramLabel = "all|customer|operator",
             description = "The kind of token to use. Default: all.")
-    View view = View.ALL;
+    public View view = View.ALL;
 
     @Option(names = "--domain", paramLabel = "ID", split = ",", description = "Use only the tokens of these domains.")
-    List<String> domainIds = new ArrayList<>();
+    public List<String> domainIds = new ArrayList<>();
 
     @Option(names = "--read-only", description = "Forbid booking, extending and releasing.")
-    boolean readOnly;
+    public boolean readOnly;
 
     @Option(names = "--no-browser", description = "Only print the link.")
     boolean browserDisabled;

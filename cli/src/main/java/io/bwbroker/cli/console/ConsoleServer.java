@@ -9,8 +9,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.Connection;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.OutcomeUnknownException;
@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
  * Serves the page and its calls on the loopback address. Broker tokens stay in this process. The session token travels
  * in a header, because a cookie would also be sent to every other port of the host.
  */
-final class ConsoleServer implements AutoCloseable {
+public final class ConsoleServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final int MAX_BODY_BYTES = 16 << 10;
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
@@ -55,7 +55,7 @@ final class ConsoleServer implements AutoCloseable {
     private final HttpServer server;
 
     /** {@code signInListener} receives the next sign-in URL whenever one has been used. */
-    ConsoleServer(Connection connection, ConsoleOptions options, Consumer<String> signInListener) {
+    public ConsoleServer(Connection connection, ConsoleOptions options, Consumer<String> signInListener) {
         this.signInListener = signInListener;
         this.viewer = Viewer.open(connection, options);
         try {
@@ -71,7 +71,7 @@ final class ConsoleServer implements AutoCloseable {
     }
 
     /** The key is in the fragment, so that fetching the URL, as a link preview does, does not use it up. */
-    String getSignInUrl() {
+    public String getSignInUrl() {
         return "http://" + HOST + ":" + server.getAddress().getPort() + "/#key=" + sessions.getSignInKey();
     }
 

@@ -1,6 +1,6 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.cli.schedule.BookCommand;
+import io.bwbroker.cli.booking.schedule.BookCommand;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OutcomeUnknownException;

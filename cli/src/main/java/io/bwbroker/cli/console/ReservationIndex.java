@@ -1,6 +1,6 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.cli.reservation.ReservationPrinter;
+import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;

@@ -1,6 +1,6 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.core.config.Tokens;
+import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.security.TokenGenerator;
 import java.util.HashSet;
 import java.util.Optional;

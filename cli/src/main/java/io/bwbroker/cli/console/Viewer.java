@@ -1,8 +1,8 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.cli.CommandException;
-import io.bwbroker.cli.Connection;
-import io.bwbroker.cli.cluster.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;

@@ -1,10 +1,11 @@
 package io.bwbroker.core.admission;
 
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.calendar.LinkCalendar;
-import io.bwbroker.core.calendar.LinkRoom;
-import io.bwbroker.core.config.Identifiers;
-import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.calendar.LinkRoom;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;

@@ -2,7 +2,7 @@ package io.bwbroker.core.admission;
 
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.model.names.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

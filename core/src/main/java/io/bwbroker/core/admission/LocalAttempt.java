@@ -2,8 +2,8 @@ package io.bwbroker.core.admission;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;

@@ -2,8 +2,8 @@ package io.bwbroker.core.admission;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.bwbroker.core.config;
 
 import com.google.common.collect.Iterables;
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Credential;

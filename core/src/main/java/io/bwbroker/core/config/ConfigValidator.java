@@ -1,13 +1,13 @@
 package io.bwbroker.core.config;
 
-import static io.bwbroker.core.InvalidInputException.checkRange;
-import static io.bwbroker.core.config.Identifiers.checkName;
+import static io.bwbroker.core.api.InvalidInputException.checkRange;
+import static io.bwbroker.core.model.names.Identifiers.checkName;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.Reply;
 import io.bwbroker.core.admission.RuleSet;
-import io.bwbroker.core.admission.Tariff;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.ConfigChange;

@@ -1,7 +1,7 @@
 package io.bwbroker.core.config;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;

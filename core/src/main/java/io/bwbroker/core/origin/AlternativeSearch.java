@@ -1,6 +1,6 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Alternatives;

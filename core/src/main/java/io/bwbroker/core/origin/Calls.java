@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.Scheduler;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;

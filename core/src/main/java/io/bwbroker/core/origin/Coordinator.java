@@ -1,10 +1,11 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.config.Identifiers;
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
@@ -13,7 +14,6 @@ import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;

@@ -1,13 +1,13 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.Reply;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;

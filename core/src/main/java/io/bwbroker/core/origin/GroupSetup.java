@@ -1,15 +1,15 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Iterables;
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Requests;
-import io.bwbroker.core.routing.Exclusions;
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Offer;

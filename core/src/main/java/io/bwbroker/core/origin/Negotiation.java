@@ -2,9 +2,9 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Billing;
-import io.bwbroker.core.ledger.Requests;
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Attempt;

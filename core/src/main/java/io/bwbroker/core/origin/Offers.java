@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.ledger.Billing;
-import io.bwbroker.core.ledger.Requests;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;

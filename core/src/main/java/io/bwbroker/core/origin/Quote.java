@@ -1,6 +1,6 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Offer;

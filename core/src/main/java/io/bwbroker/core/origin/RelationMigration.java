@@ -1,9 +1,9 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.StoreKeys;
-import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.ledger.Requests;
-import io.bwbroker.core.routing.Exclusions;
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;

@@ -1,13 +1,13 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Reply;
-import io.bwbroker.core.ledger.Requests;
-import io.bwbroker.core.routing.Exclusions;
-import io.bwbroker.core.routing.Route;
-import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;

@@ -1,10 +1,10 @@
 package io.bwbroker.core.origin;
 
-import static io.bwbroker.core.InvalidInputException.checkRange;
+import static io.bwbroker.core.api.InvalidInputException.checkRange;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.ReservationRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;

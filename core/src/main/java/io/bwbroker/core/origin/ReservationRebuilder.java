@@ -2,8 +2,8 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;

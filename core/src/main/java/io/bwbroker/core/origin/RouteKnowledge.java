@@ -1,10 +1,10 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.RefusalScopes;
-import io.bwbroker.core.routing.Exclusions;
-import io.bwbroker.core.routing.Route;
-import io.bwbroker.core.routing.RouteConstraints;
-import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.RouteConstraints;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;

@@ -1,9 +1,9 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.routing.Exclusions;
-import io.bwbroker.core.routing.Route;
-import io.bwbroker.core.routing.RouteFinder;
-import io.bwbroker.core.routing.SearchBudget;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.RouteFinder;
+import io.bwbroker.core.model.routing.SearchBudget;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;

@@ -1,8 +1,8 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;

@@ -3,7 +3,7 @@ package io.bwbroker.core.recovery;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.bwbroker.core.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Signal;
 

@@ -2,7 +2,7 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;

@@ -2,9 +2,9 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Trace;

@@ -1,9 +1,9 @@
 package io.bwbroker.core.recovery;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.RecoveryReport;
-import io.bwbroker.core.RecoveryReport.NeighbourState;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.LogRecord;

@@ -1,9 +1,9 @@
 package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.RecoveryReport.Conflict;
-import io.bwbroker.core.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.RecoveryReport.Conflict;
+import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;

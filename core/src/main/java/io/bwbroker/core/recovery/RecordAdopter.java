@@ -1,10 +1,10 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.calendar.LinkCalendar;
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.ReservationRebuilder;
-import io.bwbroker.core.routing.Topology;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.AdoptionRecord;

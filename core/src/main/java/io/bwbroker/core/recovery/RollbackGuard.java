@@ -1,16 +1,16 @@
 package io.bwbroker.core.recovery;
 
-import io.bwbroker.core.InvalidInputException;
-import io.bwbroker.core.RecoveryReport;
-import io.bwbroker.core.Reply;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.WitnessTable;
-import io.bwbroker.core.store.StoreKeys;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;

@@ -1,9 +1,9 @@
 package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderContext;
-import io.bwbroker.core.store.KeyValueView;
-import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;

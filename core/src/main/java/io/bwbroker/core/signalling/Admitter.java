@@ -3,7 +3,7 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LiveCounts;

@@ -1,8 +1,8 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.Limits;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;

@@ -3,9 +3,9 @@ package io.bwbroker.core.signalling;
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.state.HoldTable;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;

@@ -1,12 +1,12 @@
 package io.bwbroker.core.signalling;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.NeighbourListener;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
-import io.bwbroker.core.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;

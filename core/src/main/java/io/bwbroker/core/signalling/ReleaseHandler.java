@@ -4,7 +4,7 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.ledger.Billing;
+import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;

@@ -1,10 +1,10 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.Limits;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.RefusalScopes;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;

@@ -2,8 +2,8 @@ package io.bwbroker.core.state;
 
 import com.google.common.base.Suppliers;
 import io.bwbroker.core.admission.AdmissionControl;
-import io.bwbroker.core.routing.Router;
-import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.model.routing.Router;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.StateHeader;
 

@@ -1,10 +1,10 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.core.BrokerOptions;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Hold;

@@ -1,6 +1,6 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;

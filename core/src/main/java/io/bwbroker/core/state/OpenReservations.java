@@ -1,9 +1,9 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.store.KeyValueView;
-import io.bwbroker.core.store.StoreKeys;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.Collection;

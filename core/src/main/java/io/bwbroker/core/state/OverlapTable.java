@@ -1,7 +1,7 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.core.store.KeyValueView;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Replacement;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.LogEntry;
 import io.bwbroker.proto.LogRecord;
 import java.util.ArrayList;

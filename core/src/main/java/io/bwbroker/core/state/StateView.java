@@ -1,8 +1,8 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.core.DomainView;
-import io.bwbroker.core.calendar.LinkCalendar;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;

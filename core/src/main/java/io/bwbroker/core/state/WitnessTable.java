@@ -1,8 +1,8 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.store.KeyValueView;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Witness;

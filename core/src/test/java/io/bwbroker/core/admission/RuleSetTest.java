@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.InvalidInputException;
 import io.bwbroker.core.admission.RuleSet.Violation;
+import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Attempt;

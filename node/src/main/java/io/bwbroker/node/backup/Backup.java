@@ -8,19 +8,19 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.store.StoreKeys.Table;
-import io.bwbroker.node.replication.OfflineReplica;
-import io.bwbroker.node.storage.LogPosition;
-import io.bwbroker.node.storage.ReplicaStore;
-import io.bwbroker.node.storage.StoreSnapshot;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.StateHeader;
+import io.bwbroker.raft.replica.OfflineReplica;
+import io.bwbroker.raft.storage.LogPosition;
+import io.bwbroker.raft.storage.ReplicaStore;
+import io.bwbroker.raft.storage.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -76,7 +76,7 @@ public final class Backup implements AutoCloseable {
     /**
      * Changes the configuration that {@link #restoreNode} writes, and records that in the domain's list of changes.
      *
-     * @throws io.bwbroker.core.InvalidInputException if the result would be invalid
+     * @throws io.bwbroker.core.api.InvalidInputException if the result would be invalid
      */
     public void changeConfig(ConfigChange change, Instant time) {
         ConfigValidator.validate(

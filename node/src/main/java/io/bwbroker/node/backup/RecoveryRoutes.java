@@ -1,16 +1,16 @@
 package io.bwbroker.node.backup;
 
-import static io.bwbroker.node.api.Route.Access.OPERATOR;
+import static io.bwbroker.node.http.Route.Access.OPERATOR;
 
-import io.bwbroker.core.RecoveryReport;
-import io.bwbroker.node.api.ApiContext;
-import io.bwbroker.node.api.Call;
-import io.bwbroker.node.api.Route;
-import io.bwbroker.node.api.RouteTable;
-import io.bwbroker.node.api.http.Response;
-import io.bwbroker.node.api.json.Field;
-import io.bwbroker.node.api.json.Json;
-import io.bwbroker.node.api.json.JsonBody;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.Field;
+import io.bwbroker.node.json.Json;
+import io.bwbroker.node.json.JsonBody;
 import java.util.List;
 import java.util.Locale;
 

@@ -1,7 +1,7 @@
 package io.bwbroker.node.backup;
 
 import com.google.common.base.Preconditions;
-import io.bwbroker.node.storage.LogPosition;
+import io.bwbroker.raft.storage.LogPosition;
 import java.time.Duration;
 import java.time.Instant;
 

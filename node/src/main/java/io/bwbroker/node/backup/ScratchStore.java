@@ -2,8 +2,8 @@ package io.bwbroker.node.backup;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.bwbroker.node.storage.ReplicaStore;
-import io.bwbroker.node.storage.RocksStore;
+import io.bwbroker.raft.storage.ReplicaStore;
+import io.bwbroker.raft.storage.RocksStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,11 @@
 package io.bwbroker.node.config;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.bwbroker.core.InvalidInputException;
+import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.json.ConfigException;
+import io.bwbroker.node.json.JsonReader;
+import io.bwbroker.node.json.JsonWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;

@@ -2,9 +2,9 @@ package io.bwbroker.node.peer;
 
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.Transports;
-import io.bwbroker.node.replication.GroupTransport;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.GroupTransport;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package io.bwbroker.node.peer;
 import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Signal;

@@ -1,16 +1,16 @@
 package io.bwbroker.node.peer;
 
-import io.bwbroker.core.NeighbourListener;
-import io.bwbroker.core.routing.Topology;
+import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.node.config.NodeConfig;
-import io.bwbroker.node.replication.GroupTransport;
-import io.bwbroker.node.replication.NetworkProbe;
-import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.NetworkProbe;
+import io.bwbroker.raft.replica.Replica;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.bwbroker.node.peer;
 
-import io.bwbroker.node.replication.NetworkProbe;
+import io.bwbroker.raft.replica.NetworkProbe;
 import java.util.BitSet;
 
 /** Answers the replica's questions about this node's network from its peer connections. */

@@ -1,7 +1,7 @@
 package io.bwbroker.node.reconcile;
 
-import io.bwbroker.core.ledger.Billing;
-import io.bwbroker.core.ledger.History;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;

@@ -1,7 +1,7 @@
 package io.bwbroker.node.reconcile;
 
-import io.bwbroker.core.ledger.History;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.reconcile.BorderEntry;

@@ -1,14 +1,14 @@
 package io.bwbroker.node.reconcile;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.BrokerService;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.security.NodeIdentity;
-import io.bwbroker.node.storage.ReplicaStore;
-import io.bwbroker.node.storage.StoreSnapshot;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.raft.storage.ReplicaStore;
+import io.bwbroker.raft.storage.StoreSnapshot;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

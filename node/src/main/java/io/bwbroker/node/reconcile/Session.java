@@ -3,7 +3,7 @@ package io.bwbroker.node.reconcile;
 import static io.bwbroker.node.reconcile.ReconciliationException.checkMessage;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.config.Identifiers;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.node.reconcile.Border.LedgerPosition;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
 import io.bwbroker.node.security.CertifiedKey;

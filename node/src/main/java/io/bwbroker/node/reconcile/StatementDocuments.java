@@ -1,7 +1,7 @@
 package io.bwbroker.node.reconcile;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.bwbroker.node.api.json.Json;
+import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.Finding;
 import io.bwbroker.proto.reconcile.FindingList;

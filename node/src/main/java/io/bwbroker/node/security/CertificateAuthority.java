@@ -1,6 +1,6 @@
 package io.bwbroker.node.security;
 
-import io.bwbroker.node.config.ConfigException;
+import io.bwbroker.node.json.ConfigException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;

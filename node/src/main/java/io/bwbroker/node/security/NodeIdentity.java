@@ -1,7 +1,7 @@
 package io.bwbroker.node.security;
 
-import io.bwbroker.node.config.ConfigException;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.json.ConfigException;
 import io.bwbroker.node.security.TlsContexts.Purpose;
 import io.bwbroker.proto.Directory;
 import io.netty.handler.ssl.SslContext;

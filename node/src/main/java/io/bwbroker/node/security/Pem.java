@@ -2,7 +2,7 @@ package io.bwbroker.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.bwbroker.node.config.ConfigException;
+import io.bwbroker.node.json.ConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.bwbroker.node.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bwbroker.node.storage.LogPosition;
+import io.bwbroker.raft.storage.LogPosition;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static io.bwbroker.node.peer.TestPeer.waitUntil;
 import static io.bwbroker.node.security.TestDomain.createDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.GroupTransport;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.TestDomain;
+import io.bwbroker.raft.replica.GroupTransport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

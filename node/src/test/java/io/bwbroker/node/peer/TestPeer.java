@@ -3,14 +3,14 @@ package io.bwbroker.node.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.bwbroker.core.NeighbourListener;
+import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.Transports;
-import io.bwbroker.node.replication.GroupTransport;
-import io.bwbroker.node.replication.Replica;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.raft.replica.GroupTransport;
+import io.bwbroker.raft.replica.Replica;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.nio.ByteBuffer;

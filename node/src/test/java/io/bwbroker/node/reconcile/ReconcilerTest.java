@@ -6,15 +6,15 @@ import static io.bwbroker.node.reconcile.TestFederation.createProposal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.Limits;
-import io.bwbroker.core.ledger.History;
-import io.bwbroker.core.store.StoreKeys.Table;
-import io.bwbroker.node.api.json.Json;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.node.json.Json;
 import io.bwbroker.node.security.Signatures;
-import io.bwbroker.node.storage.TestStateThread;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.reconcile.Account;
@@ -31,6 +31,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +67,8 @@ class ReconcilerTest {
     }
 
     private void awaitEntry(String domainId, Table ledger, long seq) {
-        new TestStateThread()
-                .runUntil(() -> federation.query(() ->
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> federation.query(() ->
                         federation.getDomain(domainId).store.get(ledger.createKey(seq), LedgerEntry.parser()) != null));
     }
 

@@ -1,9 +1,12 @@
 package io.bwbroker.node.reconcile;
 
-import io.bwbroker.core.store.StoreKeys.Table;
-import io.bwbroker.node.storage.TestDirectory;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.reconcile.Statement;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Times reconciliations of two domains in one process (docs/reconciliation.md). The argument is the charge count. */
 public final class ReconciliationBenchmark {
@@ -11,8 +14,8 @@ public final class ReconciliationBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         int chargeCount = Integer.parseInt(arguments[0]);
-        try (TestDirectory directory = TestDirectory.create();
-                TestFederation federation = new TestFederation(directory.path())) {
+        Path directory = Files.createTempDirectory("bwbroker-reconciliation");
+        try (TestFederation federation = new TestFederation(directory)) {
             federation.writeCharges("a", chargeCount);
             federation.writeCharges("b", chargeCount);
             for (int missingCount : new int[] {0, 3, 2000}) {
@@ -25,6 +28,8 @@ public final class ReconciliationBenchmark {
                         "missing=%d named=%d elapsed_ms=%d%n",
                         missingCount, statement.getDifferencesCount(), (System.nanoTime() - startNanos) / 1_000_000);
             }
+        } finally {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.bwbroker.core.Reply;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.LedgerEntry;

@@ -2,7 +2,7 @@ package io.bwbroker.simulation.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.simulation.benchmark.Race.Shape;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

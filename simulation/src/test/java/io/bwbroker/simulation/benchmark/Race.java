@@ -2,8 +2,8 @@ package io.bwbroker.simulation.benchmark;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;

@@ -2,8 +2,8 @@ package io.bwbroker.simulation.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.federation.AbstractGroup;

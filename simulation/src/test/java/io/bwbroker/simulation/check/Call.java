@@ -1,6 +1,6 @@
 package io.bwbroker.simulation.check;
 
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.simulation.federation.SimulatedNode;
 
 /** One call of a client to one node. */

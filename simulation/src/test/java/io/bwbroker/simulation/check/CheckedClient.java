@@ -2,7 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.GroupStatus;

@@ -3,7 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChangeEntry;

@@ -3,8 +3,8 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.DomainView.LinkLoad;
-import io.bwbroker.core.StateMachine.Urgency;
+import io.bwbroker.core.api.DomainView.LinkLoad;
+import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;

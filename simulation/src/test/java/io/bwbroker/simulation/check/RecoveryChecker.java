@@ -4,12 +4,12 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.bwbroker.core.DomainView;
-import io.bwbroker.core.RecoveryReport;
-import io.bwbroker.core.Reply;
-import io.bwbroker.core.ledger.History;
-import io.bwbroker.core.store.KeyValueStore;
-import io.bwbroker.core.store.StoreKeys.Table;
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LedgerEntry;

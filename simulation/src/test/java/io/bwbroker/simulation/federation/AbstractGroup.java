@@ -2,10 +2,10 @@ package io.bwbroker.simulation.federation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.core.StateMachine.Urgency;
+import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.model.store.MemoryStore;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.store.MemoryStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.model.store.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

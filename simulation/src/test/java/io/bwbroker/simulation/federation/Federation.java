@@ -3,7 +3,7 @@ package io.bwbroker.simulation.federation;
 import static com.google.common.base.Verify.verify;
 
 import com.google.errorprone.annotations.FormatMethod;
-import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

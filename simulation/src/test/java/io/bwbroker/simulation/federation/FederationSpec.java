@@ -1,7 +1,7 @@
 package io.bwbroker.simulation.federation;
 
 import io.bwbroker.core.config.ConfigValidator;
-import io.bwbroker.core.config.Tokens;
+import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;

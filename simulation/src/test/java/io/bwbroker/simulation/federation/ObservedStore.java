@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
 import java.util.HashSet;

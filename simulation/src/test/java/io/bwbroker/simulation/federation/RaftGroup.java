@@ -1,7 +1,7 @@
 package io.bwbroker.simulation.federation;
 
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import io.bwbroker.simulation.replication.SimulatedDisk;
 import io.bwbroker.simulation.replication.SimulatedGroup;
 import io.bwbroker.simulation.replication.SimulatedProcess;

@@ -2,7 +2,7 @@ package io.bwbroker.simulation.federation;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import java.util.Arrays;

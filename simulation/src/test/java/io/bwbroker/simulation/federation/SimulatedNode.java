@@ -1,9 +1,9 @@
 package io.bwbroker.simulation.federation;
 
-import io.bwbroker.core.Broker;
-import io.bwbroker.core.BrokerEnvironment;
-import io.bwbroker.core.StateMachine;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.core.broker.Broker;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.CommittedLog.Write;

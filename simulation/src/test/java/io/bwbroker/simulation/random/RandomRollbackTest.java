@@ -2,7 +2,7 @@ package io.bwbroker.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.simulation.check.RecoveryChecker;
 import io.bwbroker.simulation.federation.AbstractGroup;

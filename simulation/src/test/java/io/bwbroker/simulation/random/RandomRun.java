@@ -1,7 +1,7 @@
 package io.bwbroker.simulation.random;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;

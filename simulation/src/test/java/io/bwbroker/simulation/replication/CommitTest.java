@@ -2,8 +2,8 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.StateMachine.Urgency;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;

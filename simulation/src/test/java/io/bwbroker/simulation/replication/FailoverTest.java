@@ -2,8 +2,8 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.Replica.Role;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.raft.replica.Replica.Role;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.core.StateMachine.Urgency;
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

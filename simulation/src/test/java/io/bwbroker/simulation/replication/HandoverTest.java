@@ -2,7 +2,7 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.Replica;
+import io.bwbroker.raft.replica.Replica;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

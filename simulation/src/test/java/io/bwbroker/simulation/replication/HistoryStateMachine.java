@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
-import io.bwbroker.core.StateMachine;
-import io.bwbroker.core.store.KeyValueStore;
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.core.model.store.KeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

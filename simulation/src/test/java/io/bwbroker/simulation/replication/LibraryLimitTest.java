@@ -2,7 +2,7 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.StateMachine.Urgency;
+import io.bwbroker.core.api.StateMachine.Urgency;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;

@@ -3,9 +3,9 @@ package io.bwbroker.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bwbroker.core.StateMachine.Urgency;
-import io.bwbroker.node.replication.Replica.Role;
-import io.bwbroker.node.storage.CorruptDataException;
+import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.raft.replica.Replica.Role;
+import io.bwbroker.raft.storage.CorruptDataException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

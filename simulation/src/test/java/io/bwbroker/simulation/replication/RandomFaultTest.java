@@ -2,8 +2,8 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import io.bwbroker.simulation.Seeds;
 import java.util.ArrayList;
 import java.util.List;

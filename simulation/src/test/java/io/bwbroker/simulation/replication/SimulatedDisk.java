@@ -1,8 +1,8 @@
 package io.bwbroker.simulation.replication;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.node.storage.LogPosition;
-import io.bwbroker.node.storage.MetadataStore;
+import io.bwbroker.raft.storage.LogPosition;
+import io.bwbroker.raft.storage.MetadataStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

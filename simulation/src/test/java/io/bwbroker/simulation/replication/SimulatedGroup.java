@@ -1,10 +1,10 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.core.StateMachine;
-import io.bwbroker.node.replication.RaftReplica;
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaEnvironment;
-import io.bwbroker.node.replication.ReplicaOptions;
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.raft.replica.RaftReplica;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaEnvironment;
+import io.bwbroker.raft.replica.ReplicaOptions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

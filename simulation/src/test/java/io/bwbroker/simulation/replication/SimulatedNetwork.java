@@ -1,6 +1,6 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.node.replication.GroupTransport;
+import io.bwbroker.raft.replica.GroupTransport;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;

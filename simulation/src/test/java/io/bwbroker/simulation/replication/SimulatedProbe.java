@@ -1,6 +1,6 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.node.replication.NetworkProbe;
+import io.bwbroker.raft.replica.NetworkProbe;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;

@@ -1,8 +1,8 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.node.replication.Replica;
-import io.bwbroker.node.replication.ReplicaStorage;
-import io.bwbroker.node.storage.ReplicaStore;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.ReplicaStorage;
+import io.bwbroker.raft.storage.ReplicaStore;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.bwbroker.simulation.replication;
 
 import com.google.common.primitives.Bytes;
-import io.bwbroker.node.replication.DurableRaftLog;
-import io.bwbroker.node.replication.SyncTimer;
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.log.SyncTimer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.node.replication.DiskSeal;
+import io.bwbroker.raft.replica.DiskSeal;
 
 /** What a member's machine knows about its disk, apart from the disk's content. */
 final class SimulatedSeal implements DiskSeal {

@@ -2,7 +2,7 @@ package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.node.replication.Replica.Role;
+import io.bwbroker.raft.replica.Replica.Role;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -2,9 +2,9 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.DomainView.LinkLoad;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DomainView.LinkLoad;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Hop;

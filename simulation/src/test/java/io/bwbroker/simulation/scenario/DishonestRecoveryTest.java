@@ -3,7 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;

@@ -2,8 +2,8 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;

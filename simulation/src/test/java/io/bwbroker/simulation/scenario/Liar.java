@@ -1,7 +1,7 @@
 package io.bwbroker.simulation.scenario;
 
 import com.google.protobuf.UnknownFieldSet;
-import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.FederationSpec;

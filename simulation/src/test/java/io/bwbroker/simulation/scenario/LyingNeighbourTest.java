@@ -12,7 +12,7 @@ import static io.bwbroker.proto.Signal.Type.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.bwbroker.core.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.signalling.SignalDecoder;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;

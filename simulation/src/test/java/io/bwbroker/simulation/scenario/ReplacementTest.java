@@ -2,8 +2,8 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.DomainView.LinkLoad;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Hop;

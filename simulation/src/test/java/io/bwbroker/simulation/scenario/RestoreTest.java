@@ -2,9 +2,9 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.RecoveryReport;
-import io.bwbroker.core.RecoveryReport.NeighbourState;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Pricing;

@@ -1,7 +1,7 @@
 package io.bwbroker.simulation.scenario;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Reservation;

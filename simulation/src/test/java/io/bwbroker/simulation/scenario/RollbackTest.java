@@ -2,7 +2,7 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;

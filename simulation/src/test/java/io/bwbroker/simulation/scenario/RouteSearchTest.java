@@ -7,8 +7,8 @@ import static io.bwbroker.proto.Refusal.Reason.PRICE;
 import static io.bwbroker.proto.Refusal.Reason.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Refusal;

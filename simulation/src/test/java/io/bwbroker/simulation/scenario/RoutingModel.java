@@ -1,6 +1,6 @@
 package io.bwbroker.simulation.scenario;
 
-import io.bwbroker.core.routing.Route;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Rate;

@@ -11,9 +11,9 @@ import static io.bwbroker.proto.Signal.Type.REFUSED;
 import static io.bwbroker.proto.Signal.Type.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.BrokerOptions;
-import io.bwbroker.core.BrokerOptions.ContentionPolicy;
-import io.bwbroker.core.Reply;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;

@@ -1,0 +1,96 @@
+package io.bwbroker.cli.booking;
+
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.Connection;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.FederationClient.OriginResults;
+import io.bwbroker.client.Json;
+import io.bwbroker.client.Reservation;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options and steps that the commands about a customer's reservations share. */
+abstract class CustomerCommand implements Callable<Integer> {
+    static final String REFERENCE_DESCRIPTION = "A request ID, or ORIGIN/CUSTOMER/REQUEST_ID to ask only that origin.";
+
+    /** Names a reservation at its origin. */
+    record Reference(String origin, String requestId) {}
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    /** Returns the exit code. */
+    abstract int run(FederationClient federation, PrintWriter output);
+
+    FederationClient openFederation(Connection source) {
+        return source.openFederation();
+    }
+
+    @Override
+    public final Integer call() {
+        PrintWriter output = command.commandLine().getOut();
+        try (FederationClient federation = openFederation(connection)) {
+            return run(federation, output);
+        } finally {
+            output.flush();
+        }
+    }
+
+    /** Resolves a reservation ID, or a request ID that exactly one origin knows. */
+    final Reference resolveReference(FederationClient federation, String text) {
+        String[] parts = text.split("/", -1);
+        if (parts.length == 3) {
+            if (!parts[1].equals(connection.getCustomer())) {
+                throw new CommandException(text + " does not belong to the customer " + connection.getCustomer());
+            }
+            return new Reference(parts[0], parts[2]);
+        }
+        OriginResults<Optional<Reservation>> results = federation.tryAllOrigins(client -> client.get(text));
+        List<Reservation> matches =
+                results.values().values().stream().flatMap(Optional::stream).toList();
+        if (!results.failures().isEmpty() && !matches.isEmpty()) {
+            throw new CommandException("%s did not answer and may also have the request ID %s; to proceed, name %s"
+                    .formatted(String.join(", ", results.failures().keySet()), text, joinReservationIds(matches)));
+        }
+        results.requireAll();
+        if (matches.isEmpty()) {
+            throw new CommandException("no origin has a reservation with the request ID " + text);
+        }
+        if (matches.size() > 1) {
+            throw new CommandException("the request ID " + text + " is in use at several origins; name one of "
+                    + joinReservationIds(matches));
+        }
+        return new Reference(matches.getFirst().getOrigin(), text);
+    }
+
+    private static String joinReservationIds(List<Reservation> reservations) {
+        return reservations.stream().map(Reservation::reservationId).collect(Collectors.joining(", "));
+    }
+
+    /** Prints {@code reservation} and returns its exit code. */
+    final int printReservation(FederationClient federation, Reservation reservation, PrintWriter output) {
+        if (json) {
+            output.println(Json.write(reservation));
+        } else {
+            new ReservationPrinter(output, federation.getDirectory().currency()).print(reservation);
+        }
+        return switch (reservation.outcome()) {
+            case CONFIRMED -> 0;
+            case REFUSED -> 1;
+            case PENDING -> CommandException.EXIT_CODE;
+        };
+    }
+}

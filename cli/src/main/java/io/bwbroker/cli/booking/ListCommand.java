@@ -1,0 +1,75 @@
+package io.bwbroker.cli.booking;
+
+import io.bwbroker.cli.support.text.Formats;
+import io.bwbroker.cli.support.text.TextTable;
+import io.bwbroker.cli.support.text.TimeOptions;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Json;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
+import java.io.PrintWriter;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "Lists the customer's reservations. With --json, prints one document a line.")
+public final class ListCommand extends CustomerCommand {
+    @Option(names = "--outcome", paramLabel = "OUTCOME", description = "pending, confirmed or refused.")
+    private @Nullable String outcome;
+
+    @Option(names = "--state", paramLabel = "STATE", description = "scheduled, active, ended, releasing or released.")
+    private @Nullable String state;
+
+    @Option(names = "--source", paramLabel = "SITE", description = "Only feeds from this site.")
+    private @Nullable String source;
+
+    @Option(names = "--destination", paramLabel = "SITE", description = "Only feeds to this site.")
+    private @Nullable String destination;
+
+    @Option(names = "--from", paramLabel = "TIME", description = "Only feeds that end after this time or date.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "Only feeds that start before this time or date.")
+    private @Nullable String to;
+
+    @Mixin
+    private TimeOptions timeOptions = new TimeOptions();
+
+    @Override
+    int run(FederationClient federation, PrintWriter output) {
+        ReservationFilter filter = new ReservationFilter(
+                outcome,
+                state,
+                source,
+                destination,
+                timeOptions.parseTimeOrDate("--from", from),
+                timeOptions.parseTimeOrDate("--to", to));
+        Stream<Reservation> reservations = source != null
+                ? federation.getClient(federation.findOrigin(source)).list(filter)
+                : federation.callAllOrigins(client -> client.list(filter)).values().stream()
+                        .flatMap(stream -> stream);
+        if (json) {
+            reservations.forEach(reservation -> output.println(Json.write(reservation)));
+            return 0;
+        }
+        String currency = federation.getDirectory().currency();
+        TextTable table =
+                new TextTable("reservation", "status", "source", "destination", "Gbps", "start", "end", currency);
+        reservations.forEach(reservation -> {
+            Long totalMicros = reservation.totalMicros();
+            table.addRow(
+                    reservation.reservationId(),
+                    ReservationPrinter.describeStatus(reservation),
+                    reservation.source(),
+                    reservation.destination(),
+                    Formats.formatGbps(reservation.mbps()),
+                    reservation.start(),
+                    reservation.end(),
+                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
+        });
+        table.print(output, "");
+        return 0;
+    }
+}

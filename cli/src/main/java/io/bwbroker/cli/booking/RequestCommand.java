@@ -1,0 +1,121 @@
+package io.bwbroker.cli.booking;
+
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Quantities;
+import io.bwbroker.cli.support.text.TimeOptions;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.ReservationRequest;
+import java.io.PrintWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Builds a reservation request from options, for {@code reserve} and {@code quote}. */
+abstract class RequestCommand extends CustomerCommand {
+    private interface Parser<T> {
+        T parse(String text) throws InvalidValueException;
+    }
+
+    @Option(names = "--source", paramLabel = "SITE", description = "The site that sends the feed.")
+    private @Nullable String source;
+
+    @Option(names = "--destination", paramLabel = "SITE", description = "The site that receives the feed.")
+    private @Nullable String destination;
+
+    @Option(names = "--gbps", paramLabel = "N", description = "The bandwidth, such as 6 or 2.97.")
+    private @Nullable String gbps;
+
+    @Option(names = "--start", paramLabel = "TIME", description = "Such as 2027-03-06T19:45Z. Default: now.")
+    private @Nullable String start;
+
+    @Option(names = "--duration", paramLabel = "DURATION", description = "Such as 3h or 1h30m.")
+    private @Nullable String duration;
+
+    @Option(names = "--end", paramLabel = "TIME", description = "Replaces --duration.")
+    private @Nullable String end;
+
+    @Option(
+            names = "--path",
+            paramLabel = "LINK",
+            split = ",",
+            description = "The inter-domain links in order. Default: the origin routes.")
+    private @Nullable List<String> path;
+
+    @Option(names = "--max-price", paramLabel = "AMOUNT", description = "Refuse a higher total, such as 250.00.")
+    private @Nullable String maxPrice;
+
+    @Option(names = "--protectable", description = "Route so that a diverse path remains for a backup.")
+    private boolean protectable;
+
+    @Option(
+            names = "--diverse-from",
+            paramLabel = "ID",
+            description = "Share no inter-domain link or transit carrier with this reservation.")
+    private @Nullable String diverseFrom;
+
+    @Option(
+            names = "--extends",
+            paramLabel = "ID",
+            description = "Add time after this reservation or its latest extension, on its path.")
+    private @Nullable String extended;
+
+    @Mixin
+    private TimeOptions timeOptions = new TimeOptions();
+
+    /** Sends {@code request} to {@code origin}, and returns the exit code. */
+    abstract int send(FederationClient federation, BrokerClient origin, ReservationRequest request, PrintWriter output);
+
+    @Override
+    final int run(FederationClient federation, PrintWriter output) {
+        if ((duration == null) == (end == null)) {
+            throw new CommandException("exactly one of --duration and --end is required");
+        }
+        String origin;
+        ReservationRequest.Builder request;
+        if (extended != null) {
+            if (source != null || destination != null || gbps != null) {
+                throw new CommandException("--extends excludes --source, --destination and --gbps");
+            }
+            Reference reference = resolveReference(federation, extended);
+            origin = reference.origin();
+            request = ReservationRequest.extending(reference.requestId());
+        } else if (source != null && destination != null && gbps != null) {
+            request = ReservationRequest.between(
+                    source, destination, parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps));
+            origin = federation.findOrigin(source);
+        } else {
+            throw new CommandException("--source, --destination and --gbps are required, unless --extends is given");
+        }
+        request.start(timeOptions.parseTime("--start", start))
+                .end(timeOptions.parseTime("--end", end))
+                .path(path)
+                .protectable(protectable);
+        if (duration != null) {
+            request.duration(parseOption("--duration", duration, Quantities::parseDuration));
+        }
+        if (maxPrice != null) {
+            request.maxPriceMicros(parseOption("--max-price", maxPrice, Quantities::parseAmountAsMicros));
+        }
+        if (diverseFrom != null) {
+            Reference primary = diverseFrom.contains("/")
+                    ? resolveReference(federation, diverseFrom)
+                    : new Reference(origin, diverseFrom);
+            if (!primary.origin().equals(origin)) {
+                throw new CommandException("--diverse-from must name a reservation of the origin " + origin);
+            }
+            request.diverseFrom(primary.requestId());
+        }
+        return send(federation, federation.getClient(origin), request.build(), output);
+    }
+
+    private static <T> T parseOption(String option, String text, Parser<T> parser) {
+        try {
+            return parser.parse(text);
+        } catch (InvalidValueException failure) {
+            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.bwbroker.cli.booking;
+
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.OutcomeUnknownException;
+import io.bwbroker.client.ReservationRequest;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "reserve", description = "Reserves bandwidth. Exits 0 if confirmed, 1 if refused, 2 on an error.")
+public final class ReserveCommand extends RequestCommand {
+    @Parameters(paramLabel = "REQUEST_ID", description = "Your name for the request. Repeating it books nothing twice.")
+    private String requestId = "";
+
+    @Override
+    int send(FederationClient federation, BrokerClient origin, ReservationRequest request, PrintWriter output) {
+        try {
+            return printReservation(federation, origin.reserve(requestId, request), output);
+        } catch (OutcomeUnknownException failure) {
+            throw new CommandException(
+                    "the outcome is unknown; repeat this command to learn it. Cause: " + failure.getMessage(), failure);
+        }
+    }
+}

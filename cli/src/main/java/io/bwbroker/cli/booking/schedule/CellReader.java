@@ -1,0 +1,61 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.support.text.InvalidValueException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the cells of {@code table}, and adds their errors to {@code errors}. */
+final class CellReader {
+    private static final int MAX_CELL_LENGTH = 200;
+
+    interface Parser<T> {
+        T parse(String cell) throws InvalidValueException;
+    }
+
+    private final Table table;
+    private final RowErrors errors;
+    private final Set<Column> usedColumns = EnumSet.noneOf(Column.class);
+
+    CellReader(Table table, RowErrors errors) {
+        this.table = table;
+        this.errors = errors;
+    }
+
+    /** Returns the empty string if the table lacks {@code column}. */
+    String getCell(Row row, Column column) {
+        usedColumns.add(column);
+        return row.getCell(table.header().getIndex(column));
+    }
+
+    /** Returns all cells of {@code column} that are short enough to be parsed. */
+    Stream<String> streamCells(Column column) {
+        int index = table.header().getIndex(column);
+        return table.rows().stream().map(row -> row.getCell(index)).filter(cell -> cell.length() <= MAX_CELL_LENGTH);
+    }
+
+    /** Returns null after an error. An empty cell is one. */
+    <T> @Nullable T parseCell(Row row, Column column, Parser<T> parser) {
+        String cell = getCell(row, column);
+        String name = table.header().getName(column);
+        if (cell.isEmpty()) {
+            errors.add(row.number(), name + " is empty", name + " is empty");
+        } else if (cell.length() > MAX_CELL_LENGTH) {
+            errors.addFormatted(row.number(), "%s is longer than %d characters", name, MAX_CELL_LENGTH);
+        } else {
+            try {
+                return parser.parse(cell);
+            } catch (InvalidValueException failure) {
+                errors.add(row.number(), failure.getFormat(), name + " '" + cell + "' " + failure.getMessage());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the names of the columns from which no cell was read. */
+    List<String> listIgnoredColumns() {
+        return table.header().listOtherNames(usedColumns);
+    }
+}

@@ -1,0 +1,185 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Quantities;
+import io.bwbroker.cli.support.text.TimeParser;
+import io.bwbroker.cli.support.text.TimeText;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the start and end of a row from its time, date, duration and zone columns. */
+final class IntervalParser {
+    /** A longer one is more likely swapped times, or a missing PM. */
+    private static final Duration MAX_IMPLICIT_OVERNIGHT_DURATION = Duration.ofHours(12);
+
+    private static final Pattern DURATION_UNIT =
+            Pattern.compile("(?:duration)?[\\s_(\\[-]*(h|hrs?|hours?|m|mins?|minutes?|s|secs?|seconds?)[)\\]]?");
+    /** Matches what a time column's name may have in brackets instead of a zone. */
+    private static final Pattern ZONELESS_QUALIFIER =
+            Pattern.compile("(?i)|local( time)?|24 ?h|[dmyhs]+([-/.: T]+[dmyhs]+)+");
+
+    record Interval(Instant start, Instant end) {}
+
+    /** {@code date} and {@code zone} are those in effect, from whichever column. */
+    private record Bound(
+            Instant instant,
+            LocalDate date,
+            TimeText time,
+            @Nullable String zone) {}
+
+    private final Header header;
+    private final CellReader cells;
+    private final TimeParser timeParser;
+
+    IntervalParser(Header header, CellReader cells, TimeParser timeParser) {
+        this.header = header;
+        this.cells = cells;
+        this.timeParser = timeParser.observeDates(Stream.of(Column.START, Column.END, Column.DATE, Column.END_DATE)
+                .flatMap(cells::streamCells));
+    }
+
+    /** Returns null after an error. */
+    @Nullable
+    Interval parseInterval(Row row) {
+        Bound start = parseBound(row, Column.START, Column.DATE, null);
+        if (cells.getCell(row, Column.END).isEmpty() && header.hasColumn(Column.DURATION)) {
+            Duration duration = cells.parseCell(row, Column.DURATION, this::parseDuration);
+            return start == null || duration == null
+                    ? null
+                    : new Interval(start.instant(), start.instant().plus(duration));
+        }
+        Bound end = parseBound(row, Column.END, Column.END_DATE, start);
+        return start == null || end == null ? null : new Interval(start.instant(), end.instant());
+    }
+
+    /** {@code start} is null for the start itself, and if that has an error. */
+    private @Nullable Bound parseBound(Row row, Column column, Column dateColumn, @Nullable Bound start) {
+        TimeText time = cells.parseCell(row, column, IntervalParser::splitTime);
+        if (time == null) {
+            return null;
+        }
+        String ownDate = time.date();
+        boolean dateInherited = ownDate == null
+                && column == Column.END
+                && cells.getCell(row, dateColumn).isEmpty();
+        LocalDate date;
+        if (ownDate != null) {
+            date = cells.parseCell(row, column, _ -> timeParser.parseDate(ownDate));
+        } else if (dateInherited) {
+            date = start == null ? null : start.date();
+        } else if (header.hasColumn(dateColumn)) {
+            date = cells.parseCell(row, dateColumn, this::parseDateCell);
+        } else {
+            date = cells.parseCell(row, column, _ -> {
+                throw new InvalidValueException("has no date; add it, or add a column named date");
+            });
+        }
+        String zone = selectZone(row, column, time, ownDate == null ? start : null);
+        if (date == null) {
+            return null;
+        }
+        return cells.parseCell(row, column, _ -> {
+            if (start != null) {
+                checkMeridiem(start.time(), time);
+            }
+            Instant instant = start != null && dateInherited
+                    ? resolveEndWithoutDate(start, time, zone)
+                    : timeParser.resolveTime(date, time, zone);
+            return new Bound(instant, date, time, zone);
+        });
+    }
+
+    /** Returns the most specific zone that the file gives, or null for that of {@code --timezone}. */
+    private @Nullable String selectZone(Row row, Column column, TimeText time, @Nullable Bound start) {
+        if (time.zone() != null) {
+            return time.zone();
+        }
+        String columnZone = findColumnZone(column);
+        if (columnZone != null) {
+            return columnZone;
+        }
+        boolean local = header.getQualifier(column).toLowerCase(Locale.ROOT).startsWith("local");
+        if (start != null && !local) {
+            return start.zone();
+        }
+        if (!cells.getCell(row, Column.TIME_ZONE).isEmpty()) {
+            return cells.parseCell(row, Column.TIME_ZONE, cell -> cell);
+        }
+        if (local) {
+            return null;
+        }
+        return Stream.of(Column.START, Column.END, Column.DATE)
+                .flatMap(other -> Stream.ofNullable(findColumnZone(other)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable String findColumnZone(Column column) {
+        String qualifier = header.getQualifier(column);
+        if (!ZONELESS_QUALIFIER.matcher(qualifier).matches()) {
+            return qualifier;
+        }
+        return header.getName(column).toLowerCase(Locale.ROOT).endsWith("utc") ? "UTC" : null;
+    }
+
+    private Instant resolveEndWithoutDate(Bound start, TimeText time, @Nullable String zone)
+            throws InvalidValueException {
+        // The wall clock decides, since the time may not exist on the date of the start.
+        boolean overnight = Objects.equals(zone, start.zone())
+                ? time.timeOfDay().compareTo(start.time().timeOfDay()) <= 0
+                : !timeParser.resolveTime(start.date(), time, zone).isAfter(start.instant());
+        Instant end = timeParser.resolveTime(start.date().plusDays(overnight ? 1 : 0), time, zone);
+        if (overnight && Duration.between(start.instant(), end).compareTo(MAX_IMPLICIT_OVERNIGHT_DURATION) > 0) {
+            throw new InvalidValueException(
+                    "is not after the start; for a feed of over %d hours across midnight, add the date of the end",
+                    MAX_IMPLICIT_OVERNIGHT_DURATION.toHours());
+        }
+        return end;
+    }
+
+    /** Listings write "7:45" to "9:45 PM" for an evening. */
+    private static void checkMeridiem(TimeText start, TimeText end) throws InvalidValueException {
+        long bareHour = (start.hasMeridiem() ? end : start).timeOfDay().toHours();
+        if (start.hasMeridiem() != end.hasMeridiem() && bareHour >= 1 && bareHour <= 12) {
+            throw new InvalidValueException("is ambiguous: only one of start and end has AM or PM; add it to both");
+        }
+    }
+
+    /** Spreadsheets export a date with the time 00:00. */
+    private LocalDate parseDateCell(String cell) throws InvalidValueException {
+        TimeText time = TimeText.split(cell);
+        String date = time != null && time.timeOfDay().isZero() ? time.date() : null;
+        return timeParser.parseDate(date != null ? date : cell);
+    }
+
+    private Duration parseDuration(String cell) throws InvalidValueException {
+        Matcher unit = DURATION_UNIT.matcher(header.getName(Column.DURATION).toLowerCase(Locale.ROOT));
+        boolean hasUnit = unit.matches();
+        if (hasUnit && !unit.group(1).startsWith("h") && cell.matches("\\d+:\\d+")) {
+            throw new InvalidValueException("is ambiguous: it can be hours or minutes; write a plain number");
+        }
+        if (!cell.matches("[\\d.,]+")) {
+            return Quantities.parseDuration(cell);
+        }
+        if (!hasUnit) {
+            throw new InvalidValueException("has no unit; write 3h or 90m, or name the column 'duration (min)'");
+        }
+        return Quantities.parseDuration(cell + unit.group(1));
+    }
+
+    private static TimeText splitTime(String cell) throws InvalidValueException {
+        TimeText time = TimeText.split(cell);
+        if (time == null) {
+            throw new InvalidValueException(
+                    "has no readable time of day; write YYYY-MM-DD HH:MM, or HH:MM beside a column named date");
+        }
+        return time;
+    }
+}

@@ -1,0 +1,57 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.FederationClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+
+/** Processes rows concurrently, with separate workers for each origin so that a failed origin delays no other. */
+final class OriginWorkers {
+    private static final int TOTAL_WORKER_COUNT = 1024;
+    private static final int MIN_WORKERS_PER_ORIGIN = 2;
+    private static final int MAX_WORKERS_PER_ORIGIN = 256;
+
+    private OriginWorkers() {}
+
+    /**
+     * Calls {@code task} for the rows of each origin in file order. A worker stops when {@code task} returns false, so
+     * an origin that is down costs one timeout, and its remaining rows are skipped.
+     */
+    static void run(List<ScheduleRow> rows, FederationClient federation, BiPredicate<ScheduleRow, BrokerClient> task) {
+        Map<String, Queue<ScheduleRow>> queuesByOrigin = rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> federation.findOrigin(row.source()),
+                        Collectors.toCollection(ConcurrentLinkedQueue::new)));
+        List<CompletableFuture<?>> workers = new ArrayList<>();
+        queuesByOrigin.forEach((origin, queue) -> {
+            BrokerClient client = federation.getClient(origin);
+            int workerCount = Math.clamp(
+                    (long) TOTAL_WORKER_COUNT * queue.size() / rows.size(),
+                    MIN_WORKERS_PER_ORIGIN,
+                    MAX_WORKERS_PER_ORIGIN);
+            for (int index = 0; index < workerCount; index++) {
+                workers.add(CompletableFuture.runAsync(
+                        () -> {
+                            ScheduleRow row = queue.poll();
+                            while (row != null && task.test(row, client)) {
+                                row = queue.poll();
+                            }
+                        },
+                        Thread::startVirtualThread));
+            }
+        });
+        try {
+            CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+        }
+    }
+}

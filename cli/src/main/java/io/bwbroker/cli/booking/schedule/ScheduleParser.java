@@ -1,0 +1,134 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.booking.schedule.IntervalParser.Interval;
+import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.TimeParser;
+import io.bwbroker.core.model.names.Identifiers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a table into feeds, and reports every error that can be found without the brokers. */
+final class ScheduleParser {
+    private final Table table;
+    private final RowErrors errors;
+    private final CellReader cells;
+    private final IntervalParser intervalParser;
+    private final BandwidthParser bandwidthParser;
+    private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
+
+    ScheduleParser(Table table, TimeParser timeParser, @Nullable Character decimalSeparator, RowErrors errors) {
+        this.table = table;
+        this.errors = errors;
+        this.cells = new CellReader(table, errors);
+        this.intervalParser = new IntervalParser(table.header(), cells, timeParser);
+        this.bandwidthParser = new BandwidthParser(
+                table.header().getName(Column.BANDWIDTH),
+                decimalSeparator,
+                cells.streamCells(Column.BANDWIDTH),
+                table.delimiter());
+    }
+
+    /** Returns the rows whose cells are all readable. */
+    List<ScheduleRow> parseRows() {
+        List<ScheduleRow> rows = new ArrayList<>();
+        for (Row row : table.rows()) {
+            ScheduleRow parsedRow = hasFeedCells(row) ? parseRow(row) : null;
+            if (parsedRow != null) {
+                rows.add(parsedRow);
+            }
+        }
+        List<String> duplicates = new ArrayList<>(table.header().listDuplicateColumns());
+        duplicates.removeIf(name -> Collections.frequency(listIgnoredColumns(), name) > 1);
+        if (!duplicates.isEmpty()) {
+            errors.addFormatted(
+                    table.header().getRow().number(),
+                    "the header has the column %s twice",
+                    String.join(", ", duplicates));
+        }
+        return rows;
+    }
+
+    /** Returns the names of the columns that {@link #parseRows} did not read. */
+    List<String> listIgnoredColumns() {
+        return cells.listIgnoredColumns();
+    }
+
+    /** Reports one error for a row in which every cell would have one. */
+    private boolean hasFeedCells(Row row) {
+        int columnCount = table.header().getRow().cells().size();
+        if (row.cells().stream().skip(columnCount).anyMatch(cell -> !cell.isEmpty())) {
+            errors.addFormatted(
+                    row.number(),
+                    "it has %d cells, but the header has %d; put a value that contains '%c' in quotes",
+                    row.cells().size(),
+                    columnCount,
+                    table.delimiter());
+            return false;
+        }
+        if (row.cells().stream().filter(cell -> !cell.isEmpty()).count() == 1) {
+            errors.addFormatted(
+                    row.number(), "it has only one value; complete it, or remove it if it is a heading or a note");
+            return false;
+        }
+        return true;
+    }
+
+    private @Nullable ScheduleRow parseRow(Row row) {
+        String requestId = cells.parseCell(row, Column.REQUEST_ID, ScheduleParser::parseRequestId);
+        String source = cells.parseCell(row, Column.SOURCE, cell -> cell);
+        String destination = cells.parseCell(row, Column.DESTINATION, cell -> cell);
+        Long mbps = cells.parseCell(row, Column.BANDWIDTH, bandwidthParser::parseMbps);
+        Interval interval = intervalParser.parseInterval(row);
+        boolean backup = !cells.getCell(row, Column.BACKUP).isEmpty()
+                && Boolean.TRUE.equals(cells.parseCell(row, Column.BACKUP, ScheduleParser::parseFlag));
+        if (requestId != null && registerRequestId(row, requestId) && backup) {
+            registerRequestId(row, requestId + BookCommand.BACKUP_SUFFIX);
+        }
+        if (interval != null && !interval.end().isAfter(interval.start())) {
+            errors.addFormatted(row.number(), "end %s is not after start %s", interval.end(), interval.start());
+        }
+        if (source != null && source.equals(destination)) {
+            errors.addFormatted(row.number(), "source and destination are both '%s'", source);
+        }
+        return requestId == null || source == null || destination == null || mbps == null || interval == null
+                ? null
+                : new ScheduleRow(
+                        row.number(), requestId, source, destination, mbps, interval.start(), interval.end(), backup);
+    }
+
+    /** Returns whether {@code requestId} is new. */
+    private boolean registerRequestId(Row row, String requestId) {
+        Long firstRowNumber = rowNumbersByRequestId.putIfAbsent(requestId, row.number());
+        if (firstRowNumber != null) {
+            errors.add(
+                    row.number(),
+                    requestId.endsWith(BookCommand.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
+                    "request_id '%s' is a duplicate of row %d; give each feed its own ID"
+                            .formatted(requestId, firstRowNumber));
+        } else if (!Identifiers.isValidRequestId(requestId)) {
+            errors.addFormatted(row.number(), "the backup's request ID '%s' exceeds 128 characters", requestId);
+        }
+        return firstRowNumber == null;
+    }
+
+    private static String parseRequestId(String cell) throws InvalidValueException {
+        if (!Identifiers.isValidRequestId(cell)) {
+            throw new InvalidValueException(
+                    "must be at most 128 ASCII letters, digits and . _ : -, and start with a letter or digit");
+        }
+        return cell;
+    }
+
+    private static boolean parseFlag(String cell) throws InvalidValueException {
+        return switch (cell.toLowerCase(Locale.ROOT)) {
+            case "yes", "y", "true", "1", "x" -> true;
+            case "no", "n", "false", "0" -> false;
+            default -> throw new InvalidValueException("is not yes or no");
+        };
+    }
+}

@@ -1,0 +1,70 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.client.Directory;
+import io.bwbroker.client.FederationClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Checks rows against the directory, the credentials and the clock, so that no broker rejects one halfway through. */
+final class ScheduleValidator {
+    private static final Duration MAX_START_AGE = Duration.ofMinutes(15);
+    private static final int MAX_ADVANCE_YEARS = 2;
+
+    private ScheduleValidator() {}
+
+    /** Checks the sites, and that {@code start} is not too far ahead. */
+    static void validate(List<ScheduleRow> rows, FederationClient federation, Instant now, RowErrors errors) {
+        Map<String, String> originsBySite = federation.getDirectory().sites().stream()
+                .collect(Collectors.toMap(Directory.Site::id, Directory.Site::domain, (first, _) -> first));
+        Instant latestStart =
+                now.atOffset(ZoneOffset.UTC).plusYears(MAX_ADVANCE_YEARS).toInstant();
+        for (ScheduleRow row : rows) {
+            String origin = originsBySite.get(row.source());
+            if (origin == null) {
+                addUnknownSite(errors, row, "source", row.source());
+            } else if (!federation.getClientsByOrigin().containsKey(origin)) {
+                errors.add(
+                        row.number(),
+                        "no token for " + origin,
+                        "source '%s' is in domain %s, for which there is no customer token"
+                                .formatted(row.source(), origin));
+            }
+            if (!originsBySite.containsKey(row.destination())) {
+                addUnknownSite(errors, row, "destination", row.destination());
+            }
+            if (row.start().isAfter(latestStart)) {
+                errors.addFormatted(
+                        row.number(), "start %s is more than %d years ahead", row.start(), MAX_ADVANCE_YEARS);
+            }
+        }
+    }
+
+    /** A row that an earlier run has sent stays valid after its start. */
+    static void validatePastRows(List<ScheduleRow> rows, ExistingBookings existing, Instant now, RowErrors errors) {
+        for (ScheduleRow row : rows) {
+            if (!existing.isAbsent(row.requestId())) {
+                continue;
+            }
+            if (row.start().isBefore(now.minus(MAX_START_AGE))) {
+                errors.addFormatted(
+                        row.number(),
+                        "start %s is more than %d minutes in the past",
+                        row.start(),
+                        MAX_START_AGE.toMinutes());
+            } else if (!row.end().isAfter(now)) {
+                errors.addFormatted(row.number(), "end %s is in the past", row.end());
+            }
+        }
+    }
+
+    private static void addUnknownSite(RowErrors errors, ScheduleRow row, String column, String site) {
+        errors.add(
+                row.number(),
+                "unknown site " + site,
+                column + " '" + site + "' is not a site; `bwbroker directory` lists them");
+    }
+}

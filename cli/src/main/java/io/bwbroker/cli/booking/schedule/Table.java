@@ -1,0 +1,72 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.support.CommandException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a schedule file and the non-empty rows below it.
+ *
+ * @param delimiter the separator of cells; a comma for a workbook, whose numbers have a decimal point
+ * @param rows each may have fewer or more cells than {@code header}
+ */
+record Table(char delimiter, Header header, List<Row> rows) {
+    static final int MAX_FILE_BYTES = 32 << 20;
+
+    /** {@code sheetName} selects a worksheet of a workbook, and may be null if only one has a schedule. */
+    static Table read(Path file, @Nullable String sheetName) {
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
+            if (content.length > MAX_FILE_BYTES) {
+                throw new CommandException(file + " exceeds " + (MAX_FILE_BYTES >> 20) + " MiB; split it");
+            }
+            if (isZipArchive(content)) {
+                return WorkbookFile.readTable(file, content, sheetName);
+            }
+            if (sheetName != null) {
+                throw new CommandException("--sheet needs an .xlsx file, but " + file + " is not one");
+            }
+            return CsvFile.readTable(file, content);
+        } catch (NoSuchFileException failure) {
+            throw new CommandException(file + " does not exist", failure);
+        } catch (IOException failure) {
+            throw new CommandException("cannot read " + file + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    /** Keeps those of {@code allRows} that follow {@code header} and are neither empty nor a repetition of it. */
+    static Table create(char delimiter, Header header, List<Row> allRows) {
+        Row headerRow = header.getRow();
+        return new Table(
+                delimiter,
+                header,
+                allRows.stream()
+                        .filter(row -> row.number() > headerRow.number()
+                                && !row.isEmpty()
+                                && !row.cells().equals(headerRow.cells()))
+                        .toList());
+    }
+
+    /** Throws unless {@code header}, the best in {@code file}, has all required columns. */
+    static void checkHeader(Path file, Header header) {
+        String missingColumns = String.join(", ", header.listMissingColumns());
+        if (header.getRow().number() == 0) {
+            throw new CommandException(
+                    "%s has no header row with the columns %s; it must be a table saved as CSV or .xlsx"
+                            .formatted(file, missingColumns));
+        }
+        if (!missingColumns.isEmpty()) {
+            throw new CommandException("%s: the header in row %d lacks the column %s"
+                    .formatted(file, header.getRow().number(), missingColumns));
+        }
+    }
+
+    private static boolean isZipArchive(byte[] content) {
+        return content.length >= 4 && content[0] == 'P' && content[1] == 'K' && content[2] == 3 && content[3] == 4;
+    }
+}

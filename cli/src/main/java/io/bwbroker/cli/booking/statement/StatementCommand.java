@@ -1,0 +1,58 @@
+package io.bwbroker.cli.booking.statement;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.text.PeriodOptions;
+import io.bwbroker.cli.support.text.PeriodOptions.Period;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.ReservationFilter;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "statement", description = "Prints a period's charges and credits per carrier as CSV.")
+public final class StatementCommand implements Callable<Integer> {
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Option(names = "--itemized", description = "Print one row for each charge and credit.")
+    private boolean itemized;
+
+    @Mixin
+    private PeriodOptions periodOptions = new PeriodOptions();
+
+    @Spec
+    private CommandSpec command = CommandSpec.create();
+
+    @Override
+    public Integer call() throws IOException {
+        Period period = periodOptions.parsePeriod();
+        Statement statement = new Statement(
+                requireNonNullElse(period.start(), Instant.MIN),
+                requireNonNullElse(period.end(), Instant.MAX),
+                itemized);
+        try (FederationClient federation = connection.openFederation()) {
+            // The listing's from and to select by feed time, not by billing time, so every reservation is read.
+            federation.callAllOrigins(client -> {
+                client.list(ReservationFilter.ALL).forEach(statement::add);
+                return statement;
+            });
+            statement.write(
+                    command.commandLine().getOut(), federation.getDirectory().currency());
+        }
+        command.commandLine().getOut().flush();
+        if (statement.getUnsettledCount() > 0) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: " + statement.getUnsettledCount()
+                            + " reservations are pending or releasing, so the statement may still change");
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,33 @@
+package io.bwbroker.cli.support.nodes;
+
+import java.nio.file.Path;
+
+/** The layout of one domain's files. A node's directory is self-contained, so it can be copied to its machine. */
+public record DomainDirectory(Path path) {
+    static final String CA_FILE_NAME = "ca.pem";
+
+    public Path getCaFile() {
+        return path.resolve(CA_FILE_NAME);
+    }
+
+    public Path getCaKeyFile() {
+        return path.resolve("ca.key");
+    }
+
+    public Path getNodeDirectory(String nodeId) {
+        return path.resolve("nodes").resolve(nodeId);
+    }
+
+    public Path getConfigFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("node.json");
+    }
+
+    public Path getLogFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("node.log");
+    }
+
+    /** Exists until the first start of a node whose data directory is outside its node directory. */
+    public Path getFirstStartMarker(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("first-start");
+    }
+}

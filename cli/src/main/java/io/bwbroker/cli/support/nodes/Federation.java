@@ -1,0 +1,29 @@
+package io.bwbroker.cli.support.nodes;
+
+import io.bwbroker.proto.Terms;
+import java.util.List;
+
+/** The content of a topology file: every domain of a simulated federation, with its private terms and capacities. */
+public record Federation(
+        String currency, List<String> customers, List<Domain> domains, List<Link> links, List<Site> sites) {
+    public static final String DEFAULT_CURRENCY = "USD";
+    public static final int MAX_NODES_PER_DOMAIN = 7;
+
+    public record Domain(String id, int nodeCount, Terms terms) {}
+
+    public record Link(String id, String a, String b, String owner, long capacityMbps, boolean oneWay) {}
+
+    public record Site(String id, String domain, long capacityMbps) {}
+
+    public int getNodeCount() {
+        return domains.stream().mapToInt(Domain::nodeCount).sum();
+    }
+
+    public List<Link> getOwnedLinks(String domainId) {
+        return links.stream().filter(link -> link.owner().equals(domainId)).toList();
+    }
+
+    public List<Site> getSites(String domainId) {
+        return sites.stream().filter(site -> site.domain().equals(domainId)).toList();
+    }
+}

@@ -1,0 +1,41 @@
+package io.bwbroker.cli.support.text;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.regex.Pattern;
+
+/** Formats quantities exactly and independently of the locale. */
+public final class Formats {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+    private Formats() {}
+
+    /** Returns whole currency units with two to six decimals, such as {@code 26.60}. */
+    public static String formatAmount(long micros) {
+        return formatAmount(BigInteger.valueOf(micros));
+    }
+
+    public static String formatAmount(BigInteger micros) {
+        BigDecimal amount = new BigDecimal(micros, 6).stripTrailingZeros();
+        return amount.setScale(Math.max(2, amount.scale())).toPlainString();
+    }
+
+    public static String formatMoney(long micros, String currency) {
+        return formatMoney(BigInteger.valueOf(micros), currency);
+    }
+
+    public static String formatMoney(BigInteger micros, String currency) {
+        return formatAmount(micros) + " " + escapeControlCharacters(currency);
+    }
+
+    public static String formatGbps(long mbps) {
+        return BigDecimal.valueOf(mbps, 3).stripTrailingZeros().toPlainString();
+    }
+
+    /** Makes text from a file or another domain safe to print on one line of a terminal. */
+    public static String escapeControlCharacters(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));
+    }
+}

@@ -1,0 +1,31 @@
+package io.bwbroker.cli.support.text;
+
+import io.bwbroker.cli.support.CommandException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A picocli mixin with the options that select a billing period. */
+public final class PeriodOptions {
+    /** The interval {@code [start, end)}. A null bound leaves that side unbounded. */
+    public record Period(@Nullable Instant start, @Nullable Instant end) {}
+
+    @Option(names = "--from", paramLabel = "TIME", description = "The start of the period, as a time or a date.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "TIME", description = "The end of the period, exclusive.")
+    private @Nullable String to;
+
+    @Mixin
+    private TimeOptions timeOptions = new TimeOptions();
+
+    public Period parsePeriod() {
+        Instant start = timeOptions.parseTimeOrDate("--from", from);
+        Instant end = timeOptions.parseTimeOrDate("--to", to);
+        if (start != null && end != null && !start.isBefore(end)) {
+            throw new CommandException("--to " + end + " must be after --from " + start);
+        }
+        return new Period(start, end);
+    }
+}

@@ -1,0 +1,108 @@
+package io.bwbroker.cli.support.text;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A written time, split into its parts.
+ *
+ * @param date null if the text has only a time of day
+ * @param timeOfDay the wall-clock time since midnight, up to 24 hours
+ * @param hasMeridiem whether the text has AM or PM
+ * @param zone an offset, a zone ID or an abbreviation, or null
+ */
+public record TimeText(
+        @Nullable String date,
+        Duration timeOfDay,
+        boolean hasMeridiem,
+        @Nullable String zone) {
+    /** A lone hour needs a suffix, and 0.50 is a spreadsheet's fraction of a day. */
+    private static final String CLOCK = "(?!0\\.)(?<hour>\\d\\d?)(?=[:.]\\d\\d| ?(?:[AP]\\.?M|H|UHR))"
+            + "(?:(?:[:.]| ?H ?)(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?)?"
+            + "(?: *(?<meridiem>[AP])\\.?M\\b\\.?| ?(?:HRS?|H|UHR)\\b)?";
+
+    private static final String COMPACT_CLOCK = "(?<hour>\\d\\d)(?<minute>\\d\\d)(?<second>\\d\\d)?";
+    /** A zone name after an offset, as JavaScript and Java print it, adds nothing. */
+    private static final String ZONE = "(?: *\\(?(?<zone>" + Zones.REGEX + ")\\)?(?:(?<=\\d) *[(\\[][\\w /]+[)\\]])?)?";
+
+    private static final String SEPARATOR = "(?:,? +(?:AT |[-@|] )? *|, *| *[\u2013\u2014] *)";
+    private static final List<Pattern> PATTERNS = Stream.of(
+                    CLOCK + ZONE,
+                    COMPACT_CLOCK + ZONE,
+                    "(?<date>.+?)(?:(?<=\\d)T|" + SEPARATOR + ")" + CLOCK + ZONE,
+                    "(?<date>\\d{8})T" + COMPACT_CLOCK + ZONE,
+                    "TZID=(?<zone>[^:]+):(?<date>\\d{8})T" + COMPACT_CLOCK,
+                    CLOCK + ZONE + SEPARATOR + "(?:ON )?(?<date>.+)")
+            .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
+            .toList();
+    private static final Pattern NOON = Pattern.compile("\\b(12(:00)? ?)?noon\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern RANGE = Pattern.compile("(?<![T:\\d])(\\d\\d?):\\d\\d-(\\d\\d?)(:\\d\\d)?$");
+    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
+
+    /** Returns null if {@code text} has no time of day. */
+    public static @Nullable TimeText split(String text) throws InvalidValueException {
+        String normalized = NOON.matcher(Characters.normalizeText(text))
+                .replaceFirst("12:00 PM")
+                .replace('\u2212', '-');
+        checkNotRange(normalized);
+        for (Pattern pattern : PATTERNS) {
+            Matcher match = pattern.matcher(normalized);
+            if (match.matches()) {
+                return new TimeText(
+                        findGroup(match, "date"),
+                        parseTimeOfDay(match),
+                        findGroup(match, "meridiem") != null,
+                        match.group("zone"));
+            }
+        }
+        return null;
+    }
+
+    /** In 09:00-11:00, the second part can be an end or an offset. */
+    private static void checkNotRange(String text) throws InvalidValueException {
+        Matcher range = RANGE.matcher(text);
+        if (range.find()
+                && (Integer.parseInt(range.group(2)) >= Integer.parseInt(range.group(1))
+                        || !ISO_DATE.matcher(text).matches())) {
+            throw new InvalidValueException(
+                    "is ambiguous: it can be a range or have an offset; write one time, and a space before an offset");
+        }
+    }
+
+    private static Duration parseTimeOfDay(Matcher match) throws InvalidValueException {
+        int hour = parseNumber(match, "hour");
+        int minute = parseNumber(match, "minute");
+        int second = parseNumber(match, "second");
+        String fraction = findGroup(match, "fraction");
+        if (fraction != null && !fraction.matches("0+")) {
+            throw new InvalidValueException("has a fraction of a second; use whole seconds");
+        }
+        String meridiem = findGroup(match, "meridiem");
+        if (meridiem != null) {
+            if (hour < 1 || hour > 12) {
+                throw new InvalidValueException(
+                        "has the hour %d, but %sM needs 1 to 12", hour, meridiem.toUpperCase(Locale.ROOT));
+            }
+            hour = hour % 12 + (meridiem.equalsIgnoreCase("P") ? 12 : 0);
+        }
+        Duration timeOfDay = Duration.ofHours(hour).plusMinutes(minute).plusSeconds(second);
+        if (minute > 59 || second > 59 || timeOfDay.compareTo(Duration.ofDays(1)) > 0) {
+            throw new InvalidValueException("is not a valid time: the time of day must be from 00:00 to 24:00");
+        }
+        return timeOfDay;
+    }
+
+    private static int parseNumber(Matcher match, String group) {
+        return Integer.parseInt(Objects.requireNonNullElse(findGroup(match, group), "0"));
+    }
+
+    private static @Nullable String findGroup(Matcher match, String group) {
+        return match.namedGroups().containsKey(group) ? match.group(group) : null;
+    }
+}

@@ -1,0 +1,231 @@
+package io.bwbroker.cli.booking.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bwbroker.cli.support.text.TimeParser;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads the layouts of fixture lists, calendar exports and workbooks. */
+class PublishedSheetTest {
+    private static final String FEED_HEADER = "request_id,source,destination,gbps,";
+    private static final String TIMES = "2028-02-19T15:00Z,2028-02-19T17:00Z";
+
+    private final RowErrors errors = new RowErrors();
+    private ZoneId zone = ZoneId.of("Europe/London");
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Date,Start,End,Home,Away | 19/02/2028,15:00,17:00,Oakmere,Thornwick | 2028-02-19T15:00 | 2028-02-19T17:00
+            start,end | 22 Feb 2028 - 17:00,22 Feb 2028 - 19:00 | 2028-02-22T17:00 | 2028-02-22T19:00
+            Date,Kick-off,End | Sat 19 Feb 2028,10.30pm,1am | 2028-02-19T22:30 | 2028-02-20T01:00
+            date,start,end | 2028-02-19 00:00:00,2200,2400 | 2028-02-19T22:00 | 2028-02-20T00:00
+            date,start,end | 2028-03-25,23:00,03:00 | 2028-03-25T23:00 | 2028-03-26T02:00
+            date,start,end | 2028-03-26,22:00,01:30 | 2028-03-26T21:00 | 2028-03-27T00:30
+            date,start,end | 2028-02-19,7:00 PM ET,10:00 PM | 2028-02-20T00:00 | 2028-02-20T03:00
+            start,end | 2028-02-19T23:00+01:00,01:00 | 2028-02-19T22:00 | 2028-02-20T00:00
+            Start Date,Start Time,End Date,End Time | 2/19/2028,9:00 PM,2/21/2028,9:00 PM | 2028-02-19T21:00 | 2028-02-21T21:00
+            Start Date,End Date | 2028-02-19 15:00,2028-02-19 17:00 | 2028-02-19T15:00 | 2028-02-19T17:00
+            date,start,end | 2020-01-01,2028-02-19T15:00Z,2028-02-19T17:00Z | 2028-02-19T15:00 | 2028-02-19T17:00
+            date,Start (CET),End | 2028-02-19,15:00,17:00 | 2028-02-19T14:00 | 2028-02-19T16:00
+            date,Start (local),End (UTC) | 2028-07-19,15:00,17:00 | 2028-07-19T14:00 | 2028-07-19T17:00
+            date,Start (UTC),End (local) | 2028-07-19,15:00,18:00 | 2028-07-19T15:00 | 2028-07-19T17:00
+            date,start,end date,end | 2028-02-19,7pm ET,2028-02-20,1am | 2028-02-20T00:00 | 2028-02-20T06:00
+            start_utc,end_utc | 2028-07-19 15:00,2028-07-19 17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
+            date,start,end,Time Zone | 2028-02-19,15:00,17:00,Asia/Tokyo | 2028-02-19T06:00 | 2028-02-19T08:00
+            start,duration | 2028-02-19 15:00,2:30 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,duration | 2028-02-19 15:00,1 hr 45 mins | 2028-02-19T15:00 | 2028-02-19T16:45
+            start,duration | 2028-02-19 15:00,PT2H | 2028-02-19T15:00 | 2028-02-19T17:00
+            start,Duration (min) | 2028-02-19 15:00,150 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,hours | 2028-02-19 15:00,2.5 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,end,duration | 2028-02-19 15:00,18:00,90m | 2028-02-19T15:00 | 2028-02-19T18:00
+            """)
+    void readsTheInterval(String header, String cells, String expectedStart, String expectedEnd) throws IOException {
+        List<ScheduleRow> rows = parseText(FEED_HEADER + header + "\nm1,a,b,6," + cells);
+
+        assertThat(errors.listMessages()).isEmpty();
+        assertThat(rows.getFirst().start()).isEqualTo(expectedStart + ":00Z");
+        assertThat(rows.getFirst().end()).isEqualTo(expectedEnd + ":00Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            start,end            | 15:00,17:00              | has no date
+            date,start,end       | ,15:00,17:00             | date is empty
+            date,start,end       | 2028-02-19,17:00,15:00   | is not after the start
+            date,start,end       | 2028-02-19,15:00,15:00   | is not after the start
+            date,start,end       | 2028-02-19,7:45,9:45 PM  | only one of start and end has AM or PM
+            date,start,end       | 2028-02-19,0.50,0.55     | has no readable time of day
+            date,start,end       | 2028-02-19,TBC,TBC       | has no readable time of day
+            date,start,duration  | 2028-02-19,09:00-11:00,2h | it can be a range
+            start,duration       | 2028-02-19 15:00,3       | has no unit
+            start,duration       | 2028-02-19 15:00,90:00   | is ambiguous
+            start,duration (min) | 2028-02-19 15:00,3:00    | is ambiguous
+            start,duration_s     | 2028-02-19 15:00,7.200   | is not a duration
+            start,duration       | 2028-02-19 15:00,1\u00BDh | is not a duration
+            """)
+    void rejectsAnUnclearInterval(String header, String cells, String expectedMessage) throws IOException {
+        assertThat(parseText(FEED_HEADER + header + "\nm1,a,b,6," + cells)).isEmpty();
+        assertThat(errors.listMessages()).singleElement().asString().contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gbps             | \uFF16      | 6000
+            gbps             | 500 Mbps    | 500
+            Mbps             | 2970        | 2970
+            Mbps             | 2,970       | 2970
+            Mbps             | 2 970       | 2970
+            Bandwidth (Mbps) | 6000        | 6000
+            Bandwidth        | 2.5 Gbit/s  | 2500
+            Bandwidth        | 6           |
+            Mbps             | 2.970       |
+            Mbps             | 6.000       |
+            Mbps             | 2.5         |
+            gbps             | 6 GB/s      |
+            gbps             | 6\u00B2     |
+            gbps             | 6\u2082     |
+            gbps             | \u2465      |
+            gbps             | 1\u2488     |
+            gbps             | 2\u00BD     |
+            """)
+    void readsTheBandwidthExactlyOrNotAtAll(String column, String cell, Long expectedMbps) throws IOException {
+        List<ScheduleRow> rows = parseText(
+                "request_id,source,destination,%s,start,end\nm1,a,b,\"%s\",%s".formatted(column, cell, TIMES));
+
+        assertThat(rows.stream().map(ScheduleRow::mbps).findFirst().orElse(null))
+                .isEqualTo(expectedMbps);
+        assertThat(errors.listMessages()).hasSize(expectedMbps == null ? 1 : 0);
+    }
+
+    @Test
+    void doesNotTurnAnIdIntoAnother() throws IOException {
+        List<ScheduleRow> rows = parseText(
+                FEED_HEADER + "start,end\ncam1\u00B2,stadium-\u2460,b,6," + TIMES + "\nm2,stadium-\u2460,b,6," + TIMES);
+
+        assertThat(errors.listMessages()).singleElement().asString().startsWith("row 2: request_id 'cam1\u00B2'");
+        assertThat(rows.getFirst().source()).isEqualTo("stadium-\u2460");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "03/04/2028, 19/04/2028, 2028-04-03",
+        "03/04/2028, 03/19/2028, 2028-03-04",
+        "03.04.2028, 03.19.2028, 2028-03-04"
+    })
+    void readsADateInTheOrderThatTheOtherRowsProve(String date, String otherDate, LocalDate expected)
+            throws IOException {
+        List<ScheduleRow> rows = parseText(FEED_HEADER
+                + "date,start,end\nm1,a,b,6,%s,15:00,17:00\nm2,a,b,6,%s,15:00,17:00".formatted(date, otherDate));
+
+        assertThat(LocalDate.ofInstant(rows.getFirst().start(), zone)).isEqualTo(expected);
+    }
+
+    @Test
+    void reportsOneErrorForOneCause() throws IOException {
+        zone = null;
+
+        parseText(IntStream.range(0, 480)
+                .mapToObj(index -> "m" + index + ",a,b,6," + (index == 5 ? TIMES : TIMES.replace("Z", "")))
+                .collect(Collectors.joining("\n", FEED_HEADER + "start,end\n", "")));
+
+        assertThat(errors.listMessages())
+                .singleElement()
+                .asString()
+                .startsWith("row 2: start '2028-02-19T15:00' has no UTC offset; pass --timezone")
+                .endsWith("(also rows 3-6, 8-481)");
+    }
+
+    @Test
+    void readsTheTypedCellsOfAWorkbook() throws IOException {
+        Path file = writeWorkbook("Saturday");
+
+        assertThat(parseFile(file, null))
+                .containsExactly(new ScheduleRow(
+                        4,
+                        "M007",
+                        "a",
+                        "b",
+                        2970,
+                        Instant.parse("2028-03-04T22:45:00Z"),
+                        Instant.parse("2028-03-05T01:15:00Z"),
+                        true));
+        assertThat(errors.listMessages()).isEmpty();
+    }
+
+    @Test
+    void asksWhichOfSeveralSchedulesToRead() throws IOException {
+        Path file = writeWorkbook("Saturday", "Sunday");
+
+        assertThatThrownBy(() -> parseFile(file, null)).hasMessageContaining("--sheet with one of: Saturday, Sunday");
+        assertThatThrownBy(() -> parseFile(file, "Monday")).hasMessageContaining("has no sheet 'Monday'");
+        assertThat(parseFile(file, "Sunday")).hasSize(1);
+    }
+
+    @Test
+    void rejectsATruncatedWorkbook() throws IOException {
+        Path file = writeWorkbook("Saturday");
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 500));
+
+        assertThatThrownBy(() -> parseFile(file, null)).hasMessageContaining("as an .xlsx workbook");
+    }
+
+    private Path writeWorkbook(String... sheetNames) throws IOException {
+        Path file = directory.resolve("schedule.xlsx");
+        try (OutputStream output = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(output, "test", "1.0")) {
+            workbook.newWorksheet("Notes").value(0, 0, "Source: the league");
+            for (String name : sheetNames) {
+                Worksheet sheet = workbook.newWorksheet(name);
+                sheet.value(0, 0, "Round 28");
+                List<String> header = List.of("ID", "Source", "Destination", "Gbps", "Date", "Start", "End", "Backup");
+                for (int index = 0; index < header.size(); index++) {
+                    sheet.value(2, index + 1, header.get(index));
+                }
+                writeNumber(sheet, 1, 7, "\"M\"000");
+                sheet.value(3, 2, "a");
+                sheet.value(3, 3, "b");
+                writeNumber(sheet, 4, 2.9700000000000006, "0.0 \"Gbps\"");
+                sheet.value(3, 5, LocalDate.of(2028, 3, 4));
+                sheet.style(3, 5).format("[$-409]ddd\\ d/m;@").set();
+                writeNumber(sheet, 6, 22.75 / 24, "h:mm AM/PM");
+                writeNumber(sheet, 7, 25.25 / 24, "hh:mm");
+                sheet.value(3, 8, true);
+                sheet.value(3, 12, "a note beside the table");
+            }
+        }
+        return file;
+    }
+
+    private static void writeNumber(Worksheet sheet, int columnIndex, double value, String format) {
+        sheet.value(3, columnIndex, value);
+        sheet.style(3, columnIndex).format(format).set();
+    }
+
+    private List<ScheduleRow> parseText(String text) throws IOException {
+        return parseFile(Files.writeString(directory.resolve("schedule.csv"), text), null);
+    }
+
+    private List<ScheduleRow> parseFile(Path file, String sheetName) {
+        return new ScheduleParser(Table.read(file, sheetName), new TimeParser(zone, null), null, errors).parseRows();
+    }
+}

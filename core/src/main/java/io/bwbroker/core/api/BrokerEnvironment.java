@@ -1,0 +1,53 @@
+package io.bwbroker.core.api;
+
+import io.bwbroker.proto.Admission;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Signal;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** The clocks, randomness and network of a broker. No method may call back into the broker. */
+public interface BrokerEnvironment {
+    /** Returns milliseconds since an arbitrary, non-negative origin. The value never decreases. */
+    long getMonotonicMs();
+
+    /** Returns the latest Unix time that a majority of the domain's clocks has reached, if a majority is known. */
+    OptionalLong getMajorityTimeMs();
+
+    /** Returns this node's own Unix time. */
+    long getLocalTimeMs();
+
+    /** Returns the time that the broker acts on. One wrong clock does not affect it while a majority is known. */
+    default long getDomainTimeMs() {
+        OptionalLong majorityTimeMs = getMajorityTimeMs();
+        return majorityTimeMs.isPresent() ? majorityTimeMs.getAsLong() : getLocalTimeMs();
+    }
+
+    /** Returns the source of routing and backoff choices. */
+    RandomGenerator getRandom();
+
+    /** Returns 64 unpredictable bits for a key. */
+    long createSecret();
+
+    /** Sends to the leader of a neighbour. The signal may be lost, repeated or reordered. */
+    void sendSignal(String domainId, Signal signal);
+
+    /** Reports a committed configuration, on every node: after a restore and after each change. */
+    void onConfigCommitted(DomainConfig config);
+
+    /**
+     * Returns whether the rules of {@code admission} can be used now, and otherwise has them compiled on another thread.
+     * An environment without threads returns true, and the first request compiles them.
+     */
+    default boolean prepareRules(Admission admission) {
+        return true;
+    }
+
+    /** Reports something that an operator may want in the log, such as a refusal or a stalled hold. */
+    void logEvent(String event, String reservationId, String detail);
+
+    /** Returns whether {@link #logEvent} is also called for every commit and confirmation. */
+    default boolean isDebugLogEnabled() {
+        return false;
+    }
+}

@@ -1,0 +1,68 @@
+package io.bwbroker.core.api;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls of customers and operators. The caller has authenticated them and calls on the state thread. Each callback
+ * runs exactly once, on that thread, within about 5 s and possibly before the method returns. It must not throw or
+ * call the broker. The broker validates all values, request IDs included.
+ */
+public interface BrokerService {
+    /** Replies when the outcome is final, or with an {@code UNDECIDED} or {@code COMMITTING} reservation after 5 s. */
+    void reserve(String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback);
+
+    void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with a {@code RELEASED} reservation, or with a {@code RELEASING} one after 5 s. */
+    void release(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with what {@link #reserve} would give now: the phase is {@code CONFIRMED} or {@code REFUSED}. */
+    void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback);
+
+    /** Replies with a {@code RELEASING} reservation that has the credits of a release at this time. It changes nothing. */
+    void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback);
+
+    /** Confirms all of {@code requests}, which are by request ID, or none. Replies as {@link #reserve} does. */
+    void reserveGroup(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Consumer<Reply<GroupStatus>> callback);
+
+    void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback);
+
+    /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
+    void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
+
+    /** Replies with the progress of the recovery from a restore or a rollback. */
+    void getRecovery(Consumer<Reply<RecoveryReport>> callback);
+
+    /** Ends the suspension that follows a restore or a rollback. Without {@code force}, every neighbour must be recovered. */
+    void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback);
+
+    /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is committed. */
+    void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback);
+
+    /**
+     * Performs a linearizable read. {@code query} runs at once and must copy what it returns; the reply follows when
+     * all that it saw is committed. A store snapshot that is opened inside {@code callback} is linearizable too.
+     */
+    <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback);
+
+    /**
+     * As {@link #read}, for a listing of reservations: also waits until the store shows no reservation of {@code
+     * customer} as pending that an earlier leader may have confirmed. Replies with the domain's time in milliseconds.
+     */
+    void awaitReservationListing(String customer, Consumer<Reply<Long>> callback);
+
+    /** Returns this node's current state, on any role and without a barrier, for authentication and metrics. */
+    DomainView getLocalView();
+}

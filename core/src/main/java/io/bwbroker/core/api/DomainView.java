@@ -1,0 +1,38 @@
+package io.bwbroker.core.api;
+
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.StateHeader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a domain's in-memory state, valid on the state thread only. */
+public interface DomainView {
+    /** The peaks are those of the calendar from now on. */
+    record LinkLoad(String id, long capacityMbps, long peakCommittedMbps, long peakTotalMbps) {}
+
+    record HoldStatus(Allocation allocation, long ageMs) {}
+
+    /** The load from {@code timeS} until the next step. */
+    record CalendarStep(long timeS, long committedMbps, long totalMbps) {}
+
+    /** Returns the domain's Unix time: that of a majority of its clocks where known. */
+    long getTimeMs();
+
+    /** Returns the same instance until the configuration changes. It is empty until the first leader has logged it. */
+    DomainConfig getConfig();
+
+    List<LinkLoad> listLinks();
+
+    List<HoldStatus> listHolds();
+
+    /** Returns the peaks of at most {@code maxStepCount} equal parts of the interval, or null for an unknown link. */
+    @Nullable
+    List<CalendarStep> listCalendarSteps(String linkId, long startS, long endS, int maxStepCount);
+
+    /** Returns the counts of ledger records. The MAC key is cleared. */
+    StateHeader getCounts();
+
+    /** Returns the number of reservations that are undecided, committing or releasing. */
+    int getOpenReservationCount();
+}

@@ -1,0 +1,23 @@
+package io.bwbroker.core.api;
+
+/** Bounds on input. Within them, no sum of loads or prices overflows a {@code long}. */
+public final class Limits {
+    public static final long MAX_MBPS = 1_000_000_000_000L;
+    public static final long MAX_DURATION_S = 10L * 366 * 86_400;
+    /** The last second of the year 9999. */
+    public static final long MAX_TIME_S = 253_402_300_799L;
+
+    public static final long MAX_PRICE_MICROS = 100_000_000_000_000_000L;
+    public static final int MAX_PATH_DOMAINS = 64;
+    public static final int MAX_GROUP_SIZE = 256;
+
+    /** The rule that a refusal names if the cause lies in the other members of a group. */
+    public static final String GROUP_RULE = "group";
+
+    public static final int MAX_REFUND_TIERS = 16;
+    public static final int MAX_DETAIL_LENGTH = 512;
+    public static final int MAX_DOCUMENT_BYTES = 256 << 10;
+    public static final int MAX_CONFIG_BYTES = 3 << 20;
+
+    private Limits() {}
+}

@@ -1,0 +1,37 @@
+package io.bwbroker.core.api;
+
+/** What the replication layer drives. Every method is called on the state thread. */
+public interface StateMachine {
+    /** How soon the leader's unproposed records must enter the log. */
+    enum Urgency {
+        /** There is nothing to propose. */
+        NONE,
+        /** No answer waits for the records, so they may be held back briefly to share a disk sync. */
+        DEFERRED,
+        /** An answer waits for the next entry. */
+        AWAITED
+    }
+
+    /** Rebuilds all in-memory state from the store: at start-up, and after the store was replaced. Never as leader. */
+    void restore();
+
+    /**
+     * Applies the next committed entry and writes its effects to the store. Between {@link #onLeadershipGained} and
+     * {@link #onLeadershipLost} the entries are exactly those that {@link #pollEntry} returned, in order.
+     */
+    void applyEntry(byte[] entry);
+
+    /** Called once a record of {@code term} has committed and every earlier entry has been applied. */
+    void onLeadershipGained(int term);
+
+    /** Discards all uncommitted state. Called before any entry of a later term is applied. */
+    void onLeadershipLost();
+
+    Urgency getUrgency();
+
+    /**
+     * Returns the next entry to append, of at most 4 MiB. Requires an urgency other than {@code NONE}. The caller
+     * appends it in the term of {@link #onLeadershipGained}, or else calls {@link #onLeadershipLost}.
+     */
+    byte[] pollEntry();
+}

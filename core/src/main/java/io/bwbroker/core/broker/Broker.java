@@ -1,0 +1,370 @@
+package io.bwbroker.core.broker;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.model.store.MemoryStore;
+import io.bwbroker.core.origin.Calls;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.Coordinator;
+import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.origin.GroupHandler;
+import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StateView;
+import io.bwbroker.proto.BootstrapRecord;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The broker of one node. It does no I/O and has no thread or clock of its own: every method is called on the state
+ * thread, and {@link #runTimers} after each batch of calls. An exception from any method means that an invariant is
+ * violated, and the node must stop.
+ */
+public final class Broker implements StateMachine, BrokerService, NeighbourListener {
+    private record Leadership(
+            LeaderContext context,
+            Calls calls,
+            RollbackGuard guard,
+            Participant participant,
+            CustomerHandler customers,
+            GroupHandler groups,
+            OperatorHandler operators) {}
+
+    /** How long a new leader waits for the evidence of a neighbour. The standby connections of a failover need one round trip. */
+    private static final long WITNESS_TIMEOUT_MS = 300;
+    /** A node that has just started, as every rolled-back one has, must first connect. */
+    private static final long STARTUP_WITNESS_TIMEOUT_MS = 2000;
+
+    private static final long STARTUP_PERIOD_MS = 10_000;
+
+    private final String domainId;
+    private final Supplier<DomainConfig> bootstrapConfig;
+    private final KeyValueStore store;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
+    private final long startMs;
+    private final Set<String> connectedNeighbours = new TreeSet<>();
+    private DomainState state;
+    private @Nullable Leadership leadership;
+
+    /** {@code bootstrapConfig} is called only if this node becomes the first leader of the domain. */
+    public Broker(
+            String domainId,
+            Supplier<DomainConfig> bootstrapConfig,
+            KeyValueStore store,
+            BrokerEnvironment environment,
+            BrokerOptions options) {
+        this.domainId = domainId;
+        this.bootstrapConfig = bootstrapConfig;
+        this.store = store;
+        this.environment = environment;
+        this.options = options;
+        this.startMs = environment.getMonotonicMs();
+        this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigCommitted);
+    }
+
+    /** Does what is due, and returns the milliseconds until more is, or {@code Long.MAX_VALUE}. */
+    public long runTimers() {
+        return leadership == null
+                ? Long.MAX_VALUE
+                : leadership.context.scheduler().runTimers();
+    }
+
+    /** Returns what {@link #runTimers} would, without running anything. */
+    public long getTimerDelayMs() {
+        return leadership == null
+                ? Long.MAX_VALUE
+                : leadership.context.scheduler().getTimerDelayMs();
+    }
+
+    @Override
+    public void restore() {
+        state = new DomainState(domainId, store, environment::onConfigCommitted);
+    }
+
+    @Override
+    public void applyEntry(byte[] entry) {
+        if (leadership == null) {
+            state.applyCommittedEntry(entry);
+        } else {
+            runAsLeader(leader -> leader.context.log().commitOldestEntry());
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(int term) {
+        LeaderLog log = new LeaderLog(state, store);
+        boolean starting = environment.getMonotonicMs() - startMs < STARTUP_PERIOD_MS;
+        long witnessTimeoutMs = starting ? STARTUP_WITNESS_TIMEOUT_MS : WITNESS_TIMEOUT_MS;
+        connectedNeighbours.clear();
+        startHandlers(term, log, state.isBootstrapped() ? witnessTimeoutMs : 0);
+    }
+
+    /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */
+    private void restartHandlers() {
+        Leadership previous = Objects.requireNonNull(leadership, "not the leader");
+        startHandlers(previous.context.term(), previous.context.log(), 0);
+        List.copyOf(connectedNeighbours).forEach(this::onNeighbourConnected);
+        previous.calls.failAll();
+    }
+
+    private void startHandlers(int term, LeaderLog log, long witnessTimeoutMs) {
+        Scheduler scheduler = new Scheduler(environment::getMonotonicMs);
+        LeaderContext context = new LeaderContext(
+                domainId,
+                term,
+                state,
+                log,
+                store,
+                scheduler,
+                new ClockGuard(state, log, scheduler, environment, options),
+                environment,
+                options);
+        if (!state.isBootstrapped()) {
+            DomainConfig config = bootstrapConfig.get();
+            ConfigValidator.validate(domainId, config);
+            context.log()
+                    .append(LogRecord.newBuilder()
+                            .setBootstrap(BootstrapRecord.newBuilder()
+                                    .setConfig(config)
+                                    .setMacKeyHigh(environment.createSecret())
+                                    .setMacKeyLow(environment.createSecret())))
+                    .markAwaited();
+        }
+        RollbackGuard guard = new RollbackGuard(context, this::restartHandlers);
+        Coordinator coordinator = guard.getCoordinator();
+        CustomerHandler customers = new CustomerHandler(context, coordinator);
+        leadership = new Leadership(
+                context,
+                new Calls(context),
+                guard,
+                coordinator.getParticipant(),
+                customers,
+                new GroupHandler(context, coordinator, customers),
+                new OperatorHandler(context));
+        runAsLeader(leader -> {
+            leader.context.clockGuard().start();
+            leader.guard.start(witnessTimeoutMs);
+        });
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        Leadership lost = leadership;
+        if (lost != null) {
+            leadership = null;
+            lost.context.log().rollBack();
+            lost.calls.failAll();
+        }
+    }
+
+    @Override
+    public Urgency getUrgency() {
+        return leadership == null ? Urgency.NONE : leadership.context.log().getUrgency();
+    }
+
+    @Override
+    public byte[] pollEntry() {
+        return Objects.requireNonNull(leadership, "not the leader")
+                .context
+                .log()
+                .pollEntry();
+    }
+
+    @Override
+    public void onNeighbourConnected(String neighbourId) {
+        connectedNeighbours.add(neighbourId);
+        runAsLeader(leader -> {
+            leader.guard.sendEvidence(neighbourId);
+            leader.participant.onNeighbourConnected(neighbourId);
+        });
+    }
+
+    @Override
+    public void onNeighbourDisconnected(String neighbourId) {
+        connectedNeighbours.remove(neighbourId);
+        runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
+    }
+
+    @Override
+    public void onSignal(String neighbourId, Signal signal) {
+        // The hottest call, so it allocates no lambda for runAsLeader.
+        Leadership leader = leadership;
+        if (leader != null) {
+            if (signal.getBorderMessage().isEmpty()) {
+                leader.participant.onSignal(neighbourId, signal);
+            } else {
+                leader.guard.onBorderMessage(neighbourId, signal);
+            }
+            leader.context.scheduler().runTasks();
+        }
+    }
+
+    @Override
+    public void reserve(
+            String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRequest(customer, requestId);
+            leader.customers.reserve(customer, requestId, request, call);
+        });
+    }
+
+    @Override
+    public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkReservation(customer, requestId);
+            leader.customers.getReservation(customer, requestId, call);
+        });
+    }
+
+    @Override
+    public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkReservation(customer, requestId);
+            leader.customers.release(customer, requestId, call);
+        });
+    }
+
+    @Override
+    public void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            leader.customers.quote(customer, request, call);
+        });
+    }
+
+    @Override
+    public void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.quoteRelease(customer, requestId, call);
+        });
+    }
+
+    @Override
+    public void reserveGroup(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Consumer<Reply<GroupStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            requests.keySet().forEach(requestId -> leader.guard.checkRequest(customer, requestId));
+            leader.groups.reserve(customer, groupId, requests, call);
+        });
+    }
+
+    @Override
+    public void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.groups.getGroup(customer, groupId, call);
+        });
+    }
+
+    @Override
+    public void awaitReservationListing(String customer, Consumer<Reply<Long>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkRecovered();
+            leader.customers.awaitReservationListing(customer, call);
+        });
+    }
+
+    @Override
+    public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+    }
+
+    @Override
+    public void getRecovery(Consumer<Reply<RecoveryReport>> callback) {
+        handleWitnessedCall(
+                callback,
+                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport())));
+    }
+
+    @Override
+    public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.resumeAdmission(actor, force);
+            call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport()));
+        });
+    }
+
+    @Override
+    public void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback) {
+        handleCall(callback, (leader, call) -> leader.operators.storeDocument(name, content, call));
+    }
+
+    @Override
+    public <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback) {
+        handleCall(
+                callback,
+                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(query.apply(getLocalView()))));
+    }
+
+    @Override
+    public DomainView getLocalView() {
+        return new StateView(state, environment);
+    }
+
+    /** As {@link #handleCall}, once the neighbours have had their chance to show a new leader that its state was rolled back. */
+    private <T> void handleWitnessedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+        Leadership current = leadership;
+        if (current == null || !current.guard.isWaitingForWitnesses()) {
+            handleCall(callback, handler);
+        } else {
+            handleCall(
+                    callback,
+                    (leader, call) ->
+                            leader.guard.runAfterWitnesses(() -> call.runHandler(() -> handler.accept(leader, call))));
+        }
+    }
+
+    private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+        if (leadership == null) {
+            callback.accept(
+                    new Reply.Failure<>(Reply.Kind.NOT_LEADER, "", "this node is not the leader of " + domainId));
+        }
+        runAsLeader(leader -> {
+            Call<T> call = leader.calls.open(callback);
+            call.runHandler(() -> handler.accept(leader, call));
+        });
+    }
+
+    private void runAsLeader(Consumer<Leadership> handler) {
+        Leadership leader = leadership;
+        if (leader != null) {
+            handler.accept(leader);
+            leader.context.scheduler().runTasks();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.bwbroker.core.model.calendar;
+
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/**
+ * Load as a step function of time. Intervals are half-open. Additions wait in a short buffer until a query needs them, so that
+ * a node with cold caches walks the tree once for many of them. See journal/compact-calendars.md.
+ */
+public final class Calendar {
+    private static final int MAX_BUFFERED_COUNT = 32;
+    private static final int VALUES_PER_ADDITION = 3;
+
+    private ChangeTree tree = new ChangeTree(true);
+    private long horizonS = Long.MIN_VALUE;
+    private long loadAtHorizon;
+    /** The start, end and load of each addition that is not in the tree. */
+    private long[] buffer = {};
+
+    private int bufferLength;
+    private long peakBound;
+
+    /** Adds {@code load}, which is negative to remove an earlier addition. */
+    public void add(long startS, long endS, long load) {
+        if (load == 0) {
+            return;
+        }
+        if (bufferLength == MAX_BUFFERED_COUNT * VALUES_PER_ADDITION) {
+            applyBuffer();
+        } else if (bufferLength == buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(VALUES_PER_ADDITION, 2 * bufferLength));
+        }
+        buffer[bufferLength++] = startS;
+        buffer[bufferLength++] = endS;
+        buffer[bufferLength++] = load;
+        peakBound += Math.max(0, load);
+    }
+
+    /** Returns a load that no time exceeds, in constant time. */
+    public long getPeakBound() {
+        return peakBound;
+    }
+
+    /** Returns the greatest load in a non-empty interval. Time before the horizon has the load at the horizon. */
+    public long getPeak(long startS, long endS) {
+        applyBuffer();
+        return findPeakInTree(startS, endS);
+    }
+
+    /** Returns when the load changes next after {@code timeS} if {@code step} is 1, or last before it if it is -1. */
+    OptionalLong findNearestChangeS(long timeS, int step) {
+        applyBuffer();
+        return tree.findNearestTimeS(timeS, step);
+    }
+
+    /** Forgets the shape of the load before {@code newHorizonS}. */
+    public void prune(long newHorizonS) {
+        horizonS = Math.max(horizonS, newHorizonS);
+        for (ChangeTree first = tree.findFirstLeaf();
+                !first.isEmpty() && first.getFirstTimeS() <= horizonS;
+                first = tree.findFirstLeaf()) {
+            loadAtHorizon += first.getFirstChange();
+            tree = tree.addChange(first.getFirstTimeS(), -first.getFirstChange());
+        }
+        tree.updateSums();
+    }
+
+    /** Removes all load, and the horizon. */
+    public void clear() {
+        tree = new ChangeTree(true);
+        horizonS = Long.MIN_VALUE;
+        loadAtHorizon = 0;
+        bufferLength = 0;
+        peakBound = 0;
+    }
+
+    private void applyBuffer() {
+        if (bufferLength > 0) {
+            for (int index = 0; index < bufferLength; index += VALUES_PER_ADDITION) {
+                addChange(buffer[index], buffer[index + 2]);
+                addChange(buffer[index + 1], -buffer[index + 2]);
+            }
+            bufferLength = 0;
+            tree.updateSums();
+            peakBound = findPeakInTree(Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+    }
+
+    private void addChange(long timeS, long change) {
+        if (timeS <= horizonS) {
+            loadAtHorizon += change;
+        } else {
+            tree = tree.addChange(timeS, change);
+        }
+    }
+
+    private long findPeakInTree(long startS, long endS) {
+        ChangeTree.Cursor cursor = new ChangeTree.Cursor();
+        tree.advanceCursor(cursor, startS, endS, Long.MAX_VALUE);
+        return loadAtHorizon + Math.max(cursor.peak, cursor.load);
+    }
+}

@@ -1,0 +1,77 @@
+package io.bwbroker.core.model.calendar;
+
+import io.bwbroker.proto.MaintenanceWindow;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The capacity and the load of one link. */
+public final class LinkCalendar {
+    private final Calendar committed = new Calendar();
+    private final Calendar total = new Calendar();
+    private long capacityMbps;
+    private List<MaintenanceWindow> maintenanceWindows = List.of();
+    /** Derived from {@code maintenanceWindows} on first use, so that a run of changes builds it once. */
+    private @Nullable MaintenanceSchedule schedule;
+
+    public void setCapacity(long newCapacityMbps, List<MaintenanceWindow> newMaintenanceWindows) {
+        capacityMbps = newCapacityMbps;
+        if (!maintenanceWindows.equals(newMaintenanceWindows)) {
+            maintenanceWindows = newMaintenanceWindows;
+            schedule = null;
+        }
+    }
+
+    public long getCapacityMbps() {
+        return capacityMbps;
+    }
+
+    /** Returns the load of committed reservations. */
+    public Calendar getCommitted() {
+        return committed;
+    }
+
+    /** Returns the load of committed reservations plus holds. */
+    public Calendar getTotal() {
+        return total;
+    }
+
+    /** Returns the least capacity that committed reservations leave in the interval. */
+    public long getUncommittedMbps(long startS, long endS) {
+        return getRemainingMbps(committed, startS, endS);
+    }
+
+    /** Returns the least capacity that committed reservations and holds leave in the interval. */
+    public long getFreeMbps(long startS, long endS) {
+        return getRemainingMbps(total, startS, endS);
+    }
+
+    /** Returns whether {@link #getFreeMbps} is at least {@code mbps}. It reads no calendar on a link that is far from full. */
+    public boolean hasRoom(long startS, long endS, long mbps) {
+        return (maintenanceWindows.isEmpty() && total.getPeakBound() + mbps <= capacityMbps)
+                || getFreeMbps(startS, endS) >= mbps;
+    }
+
+    /** Returns times beyond {@code timeS}, in the direction of {@code step}, among which {@link #getUncommittedMbps} changes first. */
+    public LongStream listNearestChangesS(long timeS, int step) {
+        return LongStream.concat(
+                committed.findNearestChangeS(timeS, step).stream(),
+                schedule == null ? LongStream.empty() : schedule.listNearestTimesS(timeS));
+    }
+
+    public void prune(long horizonS) {
+        committed.prune(horizonS);
+        total.prune(horizonS);
+    }
+
+    private long getRemainingMbps(Calendar load, long startS, long endS) {
+        long remainingMbps = capacityMbps - load.getPeak(startS, endS);
+        if (maintenanceWindows.isEmpty()) {
+            return remainingMbps;
+        }
+        if (schedule == null) {
+            schedule = new MaintenanceSchedule(maintenanceWindows);
+        }
+        return Math.min(remainingMbps, schedule.getRemainingMbps(load, startS, endS));
+    }
+}

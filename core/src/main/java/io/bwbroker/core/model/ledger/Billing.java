@@ -1,0 +1,152 @@
+package io.bwbroker.core.model.ledger;
+
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Replacement;
+import io.bwbroker.proto.Segment;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Derives charges and credits from offers. Every domain on a path computes the same figures from the same offers. */
+public final class Billing {
+    private Billing() {}
+
+    public static long sumPrices(List<Offer> offers) {
+        long totalMicros = 0;
+        for (Offer offer : offers) {
+            totalMicros += offer.getPriceMicros();
+        }
+        return totalMicros;
+    }
+
+    /** Returns the share of the usage price that the offer's tiers refund for the unused time, rounded down. */
+    public static long computeRefundMicros(Offer offer, Allocation allocation, long releasedAtS) {
+        long durationS = allocation.getEndS() - allocation.getStartS();
+        long unusedS = Math.clamp(allocation.getEndS() - releasedAtS, 0, durationS);
+
+        int percent = getRefundPercent(offer, allocation, releasedAtS);
+        return BigInteger.valueOf(offer.getUsageMicros())
+                .multiply(BigInteger.valueOf(unusedS * percent))
+                .divide(BigInteger.valueOf(durationS * 100))
+                .longValueExact();
+    }
+
+    /**
+     * Returns what a domain credits beyond its tiers when {@code allocation} replaces {@code old}: the setup fee, and what the tiers
+     * keep of the bandwidth and time that both have. That share of the new price is never refunded, so the tiers cannot be avoided.
+     */
+    public static Replacement.Builder computeReplacement(
+            Hold old, Allocation allocation, Offer offer, long releasedAtS) {
+        Allocation oldAllocation = old.getAllocation();
+        Offer oldOffer = old.getOffer();
+        long oldCarriedMicros = old.getReplacement().getCarriedMicros();
+        long sharedS = Math.min(oldAllocation.getEndS(), allocation.getEndS())
+                - Math.max(releasedAtS, Math.max(oldAllocation.getStartS(), allocation.getStartS()));
+        long carriedMicros = BigInteger.valueOf(oldOffer.getUsageMicros())
+                .multiply(BigInteger.valueOf(100L - getRefundPercent(oldOffer, oldAllocation, releasedAtS)))
+                .divide(BigInteger.valueOf(100))
+                .add(BigInteger.valueOf(oldCarriedMicros))
+                .multiply(BigInteger.valueOf(Math.max(0, sharedS)))
+                .multiply(BigInteger.valueOf(Math.min(oldAllocation.getMbps(), allocation.getMbps())))
+                .divide(BigInteger.valueOf(oldAllocation.getEndS() - oldAllocation.getStartS())
+                        .multiply(BigInteger.valueOf(oldAllocation.getMbps())))
+                .min(BigInteger.valueOf(offer.getUsageMicros()))
+                .longValueExact();
+        long feeMicros = Math.min(
+                oldOffer.getPriceMicros() - oldOffer.getUsageMicros() - oldCarriedMicros,
+                offer.getPriceMicros() - offer.getUsageMicros());
+        return Replacement.newBuilder()
+                .setReplacedSeq(old.getDecision().getSeq())
+                .setCarriedMicros(carriedMicros)
+                .setCreditMicros(feeMicros + carriedMicros);
+    }
+
+    private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {
+        long noticeS = Math.max(0, allocation.getStartS() - releasedAtS);
+        return offer.getRefundTiersCount() == 0
+                ? 100
+                : offer.getRefundTiersList().stream()
+                        .filter(tier -> tier.getMinNoticeS() <= noticeS)
+                        .max(Comparator.comparingLong(RefundTier::getMinNoticeS))
+                        .map(RefundTier::getRefundPercent)
+                        .orElse(0);
+    }
+
+    public static LedgerEntry createCharge(long seq, Hold hold, List<Offer> downstreamOffers, long timeMs) {
+        return createEntry(seq, hold, timeMs)
+                .setAmountMicros(hold.getOffer().getPriceMicros())
+                .setDownstreamMicros(sumPrices(downstreamOffers))
+                .setBillingTimeS(hold.getBillingTimeS())
+                .build();
+    }
+
+    /** Returns when each domain has released, from this one on. {@code segment} has its release time set. */
+    public static List<Long> listReleaseTimesS(Segment segment) {
+        List<Long> timesS = new ArrayList<>(List.of(segment.getReleasedAtS()));
+        timesS.addAll(
+                segment.getDownstreamReleasedAtSCount() > 0
+                        ? segment.getDownstreamReleasedAtSList()
+                        : Collections.nCopies(segment.getDownstreamOffersCount(), segment.getReleasedAtS()));
+        return timesS;
+    }
+
+    /** Appends the extra credits of the downstream domains to this domain's own. */
+    public static Segment.Builder addDownstreamCredits(Segment segment, List<Long> extraCreditsMicros) {
+        Segment.Builder result = segment.toBuilder();
+        if (segment.getExtraCreditsMicrosCount() == 0 && !extraCreditsMicros.isEmpty()) {
+            result.addExtraCreditsMicros(0);
+        }
+        return result.addAllExtraCreditsMicros(extraCreditsMicros);
+    }
+
+    /** Returns each domain's refund, in the order of {@link #listReleaseTimesS}. */
+    public static long[] computeRefundsMicros(Segment segment) {
+        Hold hold = segment.getHold();
+        List<Long> timesS = listReleaseTimesS(segment);
+        return IntStream.range(0, timesS.size())
+                .mapToLong(index -> {
+                    Offer offer = index == 0 ? hold.getOffer() : segment.getDownstreamOffers(index - 1);
+                    long extraMicros =
+                            index < segment.getExtraCreditsMicrosCount() ? segment.getExtraCreditsMicros(index) : 0;
+                    return Math.min(
+                            offer.getPriceMicros(),
+                            computeRefundMicros(offer, hold.getAllocation(), timesS.get(index)) + extraMicros);
+                })
+                .toArray();
+    }
+
+    /** {@code segment} has its release time set. */
+    public static LedgerEntry createCredit(long seq, Segment segment, long timeMs) {
+        long[] refundsMicros = computeRefundsMicros(segment);
+        LedgerEntry.Builder credit = createEntry(seq, segment.getHold(), timeMs)
+                .setAmountMicros(refundsMicros[0])
+                .setDownstreamMicros(Arrays.stream(refundsMicros).skip(1).sum())
+                .setBillingTimeS(segment.getReleasedAtS());
+        if (segment.getDownstreamReleasedAtSCount() > 0) {
+            credit.setDownstreamBillingTimeS(segment.getDownstreamReleasedAtS(0));
+        }
+        return credit.build();
+    }
+
+    /** Returns the billing time that the downstream neighbour has given to its side of {@code entry}. */
+    public static long getDownstreamBillingTimeS(LedgerEntry entry) {
+        return entry.hasDownstreamBillingTimeS() ? entry.getDownstreamBillingTimeS() : entry.getBillingTimeS();
+    }
+
+    private static LedgerEntry.Builder createEntry(long seq, Hold hold, long timeMs) {
+        return LedgerEntry.newBuilder()
+                .setSeq(seq)
+                .setReservationId(hold.getAllocation().getReservationId())
+                .setPayer(hold.getPayer())
+                .setDownstreamDomain(hold.getDownstreamDomain())
+                .setTimeMs(timeMs);
+    }
+}

@@ -1,0 +1,12 @@
+package io.bwbroker.core.broker.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WarmUpTest {
+    @Test
+    void fillsBothRoutes() {
+        assertThat(WarmUp.runSetups()).isEqualTo(20);
+    }
+}

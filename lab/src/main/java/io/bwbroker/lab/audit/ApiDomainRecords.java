@@ -1,0 +1,88 @@
+package io.bwbroker.lab.audit;
+
+import io.bwbroker.cli.support.ClusterManifest;
+import io.bwbroker.cli.support.Connection;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Directory;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OperatorClient.Allocation;
+import io.bwbroker.client.OperatorClient.Decision;
+import io.bwbroker.client.OperatorClient.Hold;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
+import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Reads a domain through its public HTTP API. */
+final class ApiDomainRecords implements DomainRecords, AutoCloseable {
+    private final OperatorClient operator;
+    private final Map<String, BrokerClient> customers = new HashMap<>();
+
+    ApiDomainRecords(Connection connection, ClusterManifest.Domain domain) {
+        operator = connection.openOperator(domain.id());
+        Objects.requireNonNullElse(domain.customerTokens(), Map.<String, String>of())
+                .forEach((customer, token) -> customers.put(customer, new BrokerClient(operator.getEndpoint(), token)));
+    }
+
+    @Override
+    public Directory getDirectory() {
+        return operator.getDirectory();
+    }
+
+    @Override
+    public Set<String> listCustomers() {
+        return customers.keySet();
+    }
+
+    @Override
+    public void forEachReservation(Consumer<Reservation> consumer) {
+        customers.values().forEach(client -> client.list(ReservationFilter.ALL).forEach(consumer));
+    }
+
+    @Override
+    public List<LinkLoad> listLinks() {
+        return operator.listLinks();
+    }
+
+    @Override
+    public List<MaintenanceWindow> listMaintenanceWindows() {
+        return operator.list("/v1/domain/maintenance", MaintenanceWindow.class);
+    }
+
+    @Override
+    public List<Hold> listHolds() {
+        return operator.listHolds();
+    }
+
+    @Override
+    public List<Allocation> listAllocations() {
+        return operator.listAllocations();
+    }
+
+    @Override
+    public void forEachDecision(Consumer<Decision> consumer) {
+        operator.forEachDecision(0, consumer);
+    }
+
+    @Override
+    public void forEachCharge(Consumer<LedgerEntry> consumer) {
+        operator.forEachCharge(0, consumer);
+    }
+
+    @Override
+    public void forEachCredit(Consumer<LedgerEntry> consumer) {
+        operator.forEachCredit(0, consumer);
+    }
+
+    @Override
+    public void close() {
+        operator.close();
+        customers.values().forEach(BrokerClient::close);
+    }
+}

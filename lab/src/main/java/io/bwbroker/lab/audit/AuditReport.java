@@ -1,0 +1,62 @@
+package io.bwbroker.lab.audit;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.bwbroker.lab.audit.Violation.Promise;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The result of an audit that could read every domain.
+ *
+ * @param pendingCount reservations without a final outcome at their origin, whose records may be incomplete
+ * @param historyAnswerCount the responses checked; 0 without a history
+ * @param violations examples of each broken promise; {@code violationCounts} has the totals
+ */
+public record AuditReport(
+        int domainCount,
+        long confirmedCount,
+        long refusedCount,
+        long pendingCount,
+        long chargeCount,
+        long creditCount,
+        long historyAnswerCount,
+        double elapsedS,
+        Map<Promise, Long> violationCounts,
+        List<Violation> violations) {
+
+    @JsonProperty
+    public boolean isClean() {
+        return violationCounts.isEmpty();
+    }
+
+    public void print(PrintWriter output) {
+        output.printf(
+                Locale.ROOT,
+                "Audited %d domains in %.1f s: %d confirmed, %d refused, %d pending, %d charges, %d credits,"
+                        + " %d client answers%n",
+                domainCount,
+                elapsedS,
+                confirmedCount,
+                refusedCount,
+                pendingCount,
+                chargeCount,
+                creditCount,
+                historyAnswerCount);
+        for (Promise promise : Promise.values()) {
+            long count = violationCounts.getOrDefault(promise, 0L);
+            if (count > 0) {
+                output.printf(Locale.ROOT, "  VIOLATED  %s (%d times)%n", promise.description, count);
+            } else if (promise == Promise.IDEMPOTENCE && historyAnswerCount == 0) {
+                output.printf("  skipped   %s (needs a client history)%n", promise.description);
+            } else {
+                output.printf("  ok        %s%n", promise.description);
+            }
+            violations.stream()
+                    .filter(violation -> violation.promise() == promise)
+                    .forEach(violation -> output.printf("      %s: %s%n", violation.subject(), violation.detail()));
+        }
+        output.flush();
+    }
+}

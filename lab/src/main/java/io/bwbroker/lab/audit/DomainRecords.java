@@ -1,0 +1,39 @@
+package io.bwbroker.lab.audit;
+
+import io.bwbroker.client.Directory;
+import io.bwbroker.client.OperatorClient.Allocation;
+import io.bwbroker.client.OperatorClient.Decision;
+import io.bwbroker.client.OperatorClient.Hold;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
+import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.client.Reservation;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** What the audit reads from one domain. Each call is a new read, and throws if it cannot be completed. */
+interface DomainRecords {
+    record MaintenanceWindow(String link, Instant start, Instant end, long capacityMbps) {}
+
+    Directory getDirectory();
+
+    /** Returns the customers whose reservations {@link #forEachReservation} lists. */
+    Set<String> listCustomers();
+
+    void forEachReservation(Consumer<Reservation> consumer);
+
+    List<LinkLoad> listLinks();
+
+    List<MaintenanceWindow> listMaintenanceWindows();
+
+    List<Hold> listHolds();
+
+    List<Allocation> listAllocations();
+
+    void forEachDecision(Consumer<Decision> consumer);
+
+    void forEachCharge(Consumer<LedgerEntry> consumer);
+
+    void forEachCredit(Consumer<LedgerEntry> consumer);
+}

@@ -1,0 +1,187 @@
+package io.bwbroker.lab.audit;
+
+import com.google.common.math.LongMath;
+import io.bwbroker.client.OperatorClient.Allocation;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
+import io.bwbroker.client.Refusal;
+import io.bwbroker.lab.audit.OriginRecord.Outcome;
+import io.bwbroker.lab.audit.Violation.Promise;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one domain's listings contain about one reservation. */
+final class Evidence {
+    private static final Set<String> REASONS_WITH_DECISION = Set.of("capacity", "policy");
+
+    final String domain;
+    final String reservationId;
+    boolean admitted;
+    boolean refused;
+
+    private int allocationCount;
+    private int chargeCount;
+    private int creditCount;
+    private @Nullable Allocation allocation;
+    private @Nullable Amounts charge;
+    private @Nullable Amounts credit;
+    private @Nullable String downstreamDomain;
+
+    private record Amounts(long amountMicros, String payer, long downstreamMicros) {}
+
+    Evidence(String domain, String reservationId) {
+        this.domain = domain;
+        this.reservationId = reservationId;
+    }
+
+    void addAllocation(Allocation listed) {
+        allocationCount++;
+        allocation = listed;
+    }
+
+    void addCharge(LedgerEntry entry) {
+        chargeCount++;
+        charge = new Amounts(entry.amountMicros(), entry.payer().intern(), entry.downstreamMicros());
+        downstreamDomain = entry.downstreamDomain() == null
+                ? null
+                : entry.downstreamDomain().intern();
+    }
+
+    void addCredit(LedgerEntry entry) {
+        creditCount++;
+        credit = new Amounts(entry.amountMicros(), "", 0);
+    }
+
+    /** Adds the allocation, if there is one, on its own links, on the borders that the charge names and at the origin. */
+    void addAllocationTo(ConfirmedLoadCheck check, Network network) {
+        if (allocation == null) {
+            return;
+        }
+        String origin = ReservationIds.getOrigin(reservationId);
+        List<Set<String>> linkGroups = new ArrayList<>();
+        if (!domain.equals(origin)) {
+            linkGroups.add(network.findAccessLinks(origin));
+            if (charge != null) {
+                linkGroups.add(network.findBorderLinks(charge.payer(), domain));
+            }
+        }
+        if (downstreamDomain != null) {
+            linkGroups.add(network.findBorderLinks(domain, downstreamDomain));
+        }
+        check.addAllocation(allocation, linkGroups);
+    }
+
+    /**
+     * Compares the evidence with the origin's record, which may have advanced while the domain was read. Whatever
+     * {@code before} promises must be present, and whatever is present must be justified by {@code after}.
+     *
+     * @param before the origin's record from before the domain was read
+     * @param after the origin's record from after the domain was read; passing {@code before} is stricter
+     */
+    List<Violation> findViolations(OriginRecord before, OriginRecord after, Network network, Instant now) {
+        List<Violation> violations = new ArrayList<>();
+        if (chargeCount > 1 || creditCount > 1) {
+            reportViolation(
+                    violations, Promise.CHARGES, "has " + chargeCount + " charges and " + creditCount + " credits");
+        }
+        if (allocationCount > 1) {
+            reportViolation(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
+        }
+        int hopIndex = after.outcome().route().domains().indexOf(domain);
+        if (after.outcome().confirmed() && hopIndex >= 0) {
+            checkPresentRecords(violations, after, hopIndex, network);
+        } else if (after.progress() != Progress.PENDING || creditCount > 0) {
+            checkAbsence(violations, after);
+        }
+        if (before.outcome().confirmed() && hopIndex >= 0) {
+            checkRequiredRecords(violations, before, after, now);
+        }
+        Refusal refusal = before.outcome().refusal();
+        if (refusal != null
+                && domain.equals(refusal.domain())
+                && REASONS_WITH_DECISION.contains(refusal.reason())
+                && !refused) {
+            reportViolation(violations, Promise.DURABILITY, "has no decision for its " + refusal.reason() + " refusal");
+        }
+        return violations;
+    }
+
+    private void checkAbsence(List<Violation> violations, OriginRecord after) {
+        String cause = after.outcome().confirmed()
+                ? ", but is not on the confirmed path"
+                : ", but the reservation is " + after.describeState() + " at its origin";
+        if (chargeCount + creditCount > 0) {
+            reportViolation(violations, Promise.CHARGES, "has " + (chargeCount > 0 ? "a charge" : "a credit") + cause);
+        }
+        if (allocationCount > 0) {
+            reportViolation(violations, Promise.HOLDS, "has an allocation" + cause);
+        }
+    }
+
+    private void checkPresentRecords(List<Violation> violations, OriginRecord after, int hopIndex, Network network) {
+        Outcome outcome = after.outcome();
+        var charges = outcome.chargesMicros();
+        Amounts expectedCharge = new Amounts(
+                charges.get(hopIndex),
+                hopIndex == 0
+                        ? ReservationIds.getCustomer(reservationId)
+                        : outcome.route().domains().get(hopIndex - 1),
+                charges.stream().skip(hopIndex + 1L).reduce(0, LongMath::saturatedAdd));
+        if (charge != null && !charge.equals(expectedCharge)) {
+            reportViolation(violations, Promise.CHARGES, "charged " + charge + ", expected " + expectedCharge);
+        }
+        if (credit != null && !after.progress().isAtLeast(Progress.RELEASING)) {
+            reportViolation(violations, Promise.CHARGES, "has a credit, but the reservation was not released");
+        } else if (credit != null && after.progress() == Progress.RELEASED) {
+            // Until then, the origin has only estimated the credits.
+            long expectedMicros = after.creditsMicros().get(hopIndex);
+            if (credit.amountMicros() != expectedMicros
+                    || expectedMicros < 0
+                    || expectedMicros > expectedCharge.amountMicros()) {
+                reportViolation(
+                        violations,
+                        Promise.CHARGES,
+                        "credited " + credit.amountMicros() + " micros; the origin states a credit of " + expectedMicros
+                                + " and a charge of " + expectedCharge.amountMicros());
+            }
+        }
+        if (allocation != null) {
+            Set<String> expectedLinks = network.findOwnedLinks(outcome.route(), domain);
+            if (!Set.copyOf(allocation.links()).equals(expectedLinks)
+                    || allocation.mbps() != outcome.mbps()
+                    || allocation.start().getEpochSecond() != outcome.startS()
+                    || allocation.end().getEpochSecond() != outcome.endS()) {
+                reportViolation(
+                        violations,
+                        Promise.DURABILITY,
+                        "has " + allocation + ", expected " + expectedLinks + " of " + outcome);
+            }
+        }
+    }
+
+    private void checkRequiredRecords(
+            List<Violation> violations, OriginRecord before, OriginRecord after, Instant now) {
+        if (chargeCount == 0) {
+            reportViolation(violations, Promise.CHARGES, "has no charge");
+        }
+        if (!admitted) {
+            reportViolation(violations, Promise.DURABILITY, "has no admit decision");
+        }
+        boolean hasEnded = after.ended() || after.outcome().endS() <= now.getEpochSecond();
+        if (allocationCount == 0 && !hasEnded && !after.progress().isAtLeast(Progress.RELEASING)) {
+            reportViolation(violations, Promise.DURABILITY, "has no allocation");
+        }
+        if (before.progress() == Progress.RELEASED && allocationCount > 0) {
+            reportViolation(violations, Promise.HOLDS, "has an allocation after the release");
+        }
+        if (before.progress() == Progress.RELEASED && creditCount == 0) {
+            reportViolation(violations, Promise.CHARGES, "has no credit for the release");
+        }
+    }
+
+    private void reportViolation(List<Violation> violations, Promise promise, String finding) {
+        violations.add(new Violation(promise, reservationId, "domain " + domain + " " + finding));
+    }
+}

@@ -1,0 +1,198 @@
+package io.bwbroker.lab.chaos;
+
+import io.bwbroker.cli.support.ClusterManifest.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The scenarios that damage the disk or the clock of one node, the victim, in the busiest origin of three nodes. Each
+ * then makes the victim the leader, so that the rest of the load and the audit read the victim's state.
+ */
+final class ReplicaFaults {
+    private static final int WRITE_COUNT = 50;
+    private static final int MAX_PROMOTION_ATTEMPTS = 3;
+    /** Longer than the interval at which members persist each other's progress. */
+    private static final Duration WITNESS_DELAY = Duration.ofSeconds(2);
+
+    private final ScenarioRun run;
+    private final FaultInjector faults;
+    private final MixedWorkload workload;
+    private final String domain;
+    private final Node victim;
+    private final DataDirectory disk;
+
+    /** Starts the load. The victim is the leader at that time. */
+    ReplicaFaults(ScenarioRun run) throws InterruptedException {
+        this.run = run;
+        faults = run.faults;
+        workload = run.startLoad();
+        domain = workload.getProfile().listBusiestOrigins().stream()
+                .filter(origin -> run.faults.listNodes(origin).size() == 3)
+                .findFirst()
+                .orElseThrow(() -> ScenarioException.createSkip("needs an origin domain of exactly 3 nodes"));
+        victim = faults.awaitLeader(domain);
+        disk = new DataDirectory(victim);
+    }
+
+    void tearLogTail() throws IOException, InterruptedException {
+        faults.killNodes(List.of(victim));
+        disk.tearLogTail();
+        recoverVictim();
+    }
+
+    /** A node may stop on damage. Its operator then wipes it. */
+    void corruptRecord() throws IOException, InterruptedException {
+        faults.killNodes(List.of(victim));
+        disk.corruptLogRecord();
+        faults.startNodes(List.of(victim));
+        Polling.waitUntil(
+                "node " + victim.id() + " recovers or stops",
+                () -> faults.isReady(victim) || !faults.isRunning(victim));
+        boolean hasStopped = !faults.isRunning(victim);
+        run.addFigure("victim", hasStopped ? "stopped" : "recovered");
+        if (hasStopped) {
+            faults.killNodes(List.of(victim));
+            disk.deleteContents();
+        }
+        recoverVictim();
+    }
+
+    void wipeDisk() throws IOException, InterruptedException {
+        faults.killNodes(List.of(victim));
+        disk.deleteContents();
+        recoverVictim();
+    }
+
+    void rollBackDisk() throws IOException, InterruptedException {
+        saveOldDisk();
+        faults.killNodes(List.of(victim));
+        disk.restoreCopy();
+        recoverVictim();
+    }
+
+    void fillDisk() throws IOException, InterruptedException {
+        DataDirectory volume = faults.moveToSmallVolume(victim);
+        promoteVictim();
+        volume.fillVolume();
+        long fullNanos = System.nanoTime();
+        Polling.waitUntil("node " + victim.id() + " stops leading on its full disk", () -> !faults.isLeader(victim));
+        run.addFigure("led_on_full_disk_ms", Polling.measureElapsedMs(fullNanos));
+        awaitWrites();
+        run.addFigure("victim", faults.isRunning(victim) ? "running" : "stopped");
+        faults.removeVolumes();
+        recoverVictim();
+    }
+
+    /**
+     * Only the victim and a witness hold the latest confirmations. The victim loses them and the witness is killed,
+     * so the victim and the stale third node are a majority that must not elect a leader.
+     */
+    void loseOneOfTwoCopies(boolean rollsBack) throws IOException, InterruptedException {
+        if (rollsBack) {
+            saveOldDisk();
+        }
+        List<Node> others = listOtherNodes();
+        Node witness = others.getFirst();
+        Node staleNode = others.getLast();
+        faults.killNodes(List.of(staleNode));
+        awaitWrites();
+        faults.killNodes(List.of(victim, witness));
+        if (rollsBack) {
+            disk.restoreCopy();
+        } else {
+            disk.deleteContents();
+        }
+        requireNoElection(staleNode);
+        recoverVictim();
+    }
+
+    /**
+     * The stale node is down before the victim's disk is copied, so it cannot tell that the copy is old. The only
+     * node with the later confirmations is paused when the victim returns with that copy.
+     */
+    void rollBackWithoutWitness() throws IOException, InterruptedException {
+        List<Node> others = listOtherNodes();
+        Node currentNode = others.getFirst();
+        Node staleNode = others.getLast();
+        faults.killNodes(List.of(staleNode, victim));
+        disk.saveCopy();
+        faults.startNodes(List.of(victim));
+        run.awaitConfirmations(domain, WRITE_COUNT);
+        faults.pauseNodes(List.of(currentNode));
+        faults.killNodes(List.of(victim));
+        disk.restoreCopy();
+        requireNoElection(staleNode);
+        recoverVictim();
+    }
+
+    /** Starts the victim and {@code staleNode}, which are a majority without the latest confirmations. */
+    private void requireNoElection(Node staleNode) throws IOException, InterruptedException {
+        faults.startNodes(List.of(victim, staleNode));
+        for (Node node : List.of(victim, staleNode)) {
+            Polling.waitUntil(
+                    "node " + node.id() + " answers",
+                    () -> run.cluster.fetchStatus(node).isPresent());
+        }
+        run.requireCondition(
+                !Polling.tryWaitUntil(
+                        ProcessFaults.FAULT_DURATION, () -> faults.isLeader(victim) || faults.isLeader(staleNode)),
+                "nodes " + victim.id() + " and " + staleNode.id() + " elected a leader without the confirmed data");
+    }
+
+    void shiftClock(Duration offset) throws IOException, InterruptedException {
+        faults.restartWithFlags(List.of(victim), List.of("-Dbwbroker.test.clockOffsetMs=" + offset.toMillis()));
+        promoteVictim();
+        run.finishLoad();
+        run.requireCorrectDefaultStarts();
+    }
+
+    /** Copies the victim's disk, and lets the victim advance beyond the copy in view of both other nodes. */
+    private void saveOldDisk() throws IOException, InterruptedException {
+        faults.killNodes(List.of(victim));
+        disk.saveCopy();
+        run.healFaults();
+        awaitWrites();
+        Thread.sleep(WITNESS_DELAY);
+    }
+
+    private void recoverVictim() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        run.healFaults();
+        run.addFigure("recovery_ms", Polling.measureElapsedMs(startNanos));
+        promoteVictim();
+        run.finishLoad();
+    }
+
+    /** Lets the third node fall behind and then kills the leader, so that only the victim can win the election. */
+    private void promoteVictim() throws IOException, InterruptedException {
+        for (int attempt = 0; !faults.awaitLeader(domain).equals(victim); attempt++) {
+            if (attempt == MAX_PROMOTION_ATTEMPTS) {
+                throw ScenarioException.createFailure("node " + victim.id() + " does not become the leader");
+            }
+            List<Node> others = listOtherNodes();
+            if (faults.isLeader(others.getFirst())) {
+                others = others.reversed();
+            }
+            faults.killNodes(List.of(others.getFirst()));
+            awaitWrites();
+            faults.killNodes(List.of(others.getLast()));
+            faults.startNodes(List.of(others.getFirst()));
+            faults.awaitLeader(domain);
+            run.healFaults();
+        }
+    }
+
+    private List<Node> listOtherNodes() {
+        return faults.listNodes(domain).stream()
+                .filter(node -> !node.equals(victim))
+                .toList();
+    }
+
+    private void awaitWrites() throws InterruptedException {
+        int initialCount = workload.listDecidedFeeds(domain).size();
+        Polling.waitUntil(
+                "domain " + domain + " decides " + WRITE_COUNT + " more requests",
+                () -> workload.listDecidedFeeds(domain).size() >= initialCount + WRITE_COUNT);
+    }
+}

@@ -1,0 +1,79 @@
+package io.bwbroker.lab.cluster;
+
+import com.google.common.base.Splitter;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.nodes.ClusterDirectory;
+import io.bwbroker.cli.support.nodes.Federation;
+import io.bwbroker.cli.support.nodes.Placement;
+import io.bwbroker.cli.support.nodes.TopologyFile;
+import io.bwbroker.lab.topology.Preset;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe a new cluster, shared by {@code cluster init} and {@code cluster up}. */
+final class ClusterOptions {
+    @Option(names = "--topology", paramLabel = "FILE", description = "A topology file in JSON or YAML.")
+    private @Nullable Path topologyFile;
+
+    @Option(names = "--preset", paramLabel = "NAME", description = "small (default), medium or jelvane.")
+    private @Nullable Preset preset;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "N",
+            description = "The first port; each node takes two (default: " + Placement.DEFAULT_BASE_PORT + ").")
+    private @Nullable Integer basePort;
+
+    Federation loadFederation() {
+        if (topologyFile != null && preset != null) {
+            throw new CommandException("--topology and --preset cannot be combined");
+        }
+        return topologyFile != null
+                ? TopologyFile.read(topologyFile)
+                : Objects.requireNonNullElse(preset, Preset.SMALL).generateFederation();
+    }
+
+    int getBasePort() {
+        return basePort == null ? Placement.DEFAULT_BASE_PORT : basePort;
+    }
+
+    /** Throws if an option that was given contradicts the existing cluster. */
+    void checkConsistency(ClusterDirectory directory) throws IOException {
+        if ((topologyFile != null || preset != null)
+                && !loadFederation().equals(TopologyFile.read(directory.getTopologyFile()))) {
+            throw new CommandException(directory.path() + " holds a cluster with a different topology; omit "
+                    + (preset == null ? "--topology" : "--preset") + " to start it, or choose another --dir");
+        }
+        String firstUrl =
+                directory.readManifest().domains().getFirst().nodes().getFirst().url();
+        int existingBasePort = URI.create(firstUrl).getPort();
+        if (basePort != null && basePort != existingBasePort) {
+            throw new CommandException(directory.path() + " holds a cluster with --base-port " + existingBasePort
+                    + ", not " + basePort + "; omit the option to start it, or choose another --dir");
+        }
+    }
+
+    /** Parses values of the form {@code DOMAIN,DOMAIN=HOST,HOST}. */
+    static Map<String, List<String>> parsePins(List<String> pins) {
+        Map<String, List<String>> hostsByDomain = new HashMap<>();
+        for (String pin : pins) {
+            List<String> sides = Splitter.on('=').splitToList(pin);
+            if (sides.size() != 2) {
+                throw new CommandException("--pin must have the form DOMAIN,DOMAIN=HOST,HOST, but is " + pin);
+            }
+            for (String domainId : Splitter.on(',').split(sides.getFirst())) {
+                if (hostsByDomain.put(domainId, Splitter.on(',').splitToList(sides.getLast())) != null) {
+                    throw new CommandException("--pin names the domain " + domainId + " twice");
+                }
+            }
+        }
+        return hostsByDomain;
+    }
+}

@@ -1,0 +1,88 @@
+package io.bwbroker.lab.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.ClusterManifest.Node;
+import io.bwbroker.cli.support.nodes.LocalCluster;
+import io.bwbroker.cli.support.nodes.Parallel;
+import io.bwbroker.cli.support.text.TextTable;
+import io.bwbroker.client.Json;
+import io.bwbroker.client.OperatorClient.NodeStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Shows the role of every node. Exits 1 unless every domain has a ready leader.")
+final class StatusCommand extends ClusterCommand.DirectoryCommand {
+    @Option(names = "--json", description = "Prints JSON.")
+    private boolean printsJson;
+
+    /** A node that does not answer has the role {@code unresponsive} if its process runs here, or else {@code down}. */
+    @JsonInclude(JsonInclude.Include.ALWAYS)
+    record Row(
+            String domain,
+            String node,
+            String role,
+            boolean ready,
+            @Nullable Long pid,
+            String url) {}
+
+    @Override
+    public Integer call() throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(directory)) {
+            Map<String, ProcessHandle> processes = cluster.findProcesses(cluster.listNodes());
+            List<Domain> domains = cluster.getManifest().domains();
+            List<Row> rows = Parallel.mapAll(
+                            domains,
+                            domain -> Parallel.mapAll(
+                                    domain.nodes(),
+                                    node -> createRow(
+                                            domain, node, cluster.fetchStatus(node), processes.get(node.id()))))
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
+            long servingCount = rows.stream()
+                    .filter(row -> row.ready() && row.role().equals("leader"))
+                    .map(Row::domain)
+                    .distinct()
+                    .count();
+            if (printsJson) {
+                System.out.println(
+                        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", rows)));
+            } else {
+                printTable(rows);
+                System.out.printf(
+                        "%d of %d domains serve; %d of %d nodes are ready.%n",
+                        servingCount,
+                        domains.size(),
+                        rows.stream().filter(Row::ready).count(),
+                        rows.size());
+            }
+            return servingCount == domains.size() ? 0 : 1;
+        }
+    }
+
+    private static Row createRow(
+            Domain domain, Node node, Optional<NodeStatus> status, @Nullable ProcessHandle process) {
+        return new Row(
+                domain.id(),
+                node.id(),
+                status.map(NodeStatus::role).orElse(process == null ? "down" : "unresponsive"),
+                status.map(NodeStatus::ready).orElse(false),
+                process == null ? null : process.pid(),
+                node.url());
+    }
+
+    private static void printTable(List<Row> rows) {
+        TextTable table = new TextTable("node", "role", "ready", "pid", "url");
+        rows.forEach(row -> table.addRow(row.node(), row.role(), row.ready() ? "yes" : "no", row.pid(), row.url()));
+        PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+        table.print(output, "");
+        output.flush();
+    }
+}

@@ -1,0 +1,74 @@
+package io.bwbroker.lab.load;
+
+import io.bwbroker.cli.support.ClusterManifest;
+import io.bwbroker.cli.support.Connection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Preloads a running cluster and measures bursts on it. */
+public final class Benchmark implements AutoCloseable {
+    private final ClusterManifest manifest;
+    private final Consumer<String> progressListener;
+    private final @Nullable HistoryWriter history;
+    private final LoadClient client;
+
+    /** {@code historyFile}, if not null, is complete after {@link #close()}. */
+    public Benchmark(
+            Connection connection, RetryPolicy policy, @Nullable Path historyFile, Consumer<String> progressListener) {
+        manifest = connection.getManifest();
+        this.progressListener = progressListener;
+        history = historyFile == null ? null : new HistoryWriter(historyFile, connection.getCustomer());
+        client = new LoadClient(connection, policy, history);
+    }
+
+    public LoadClient getClient() {
+        return client;
+    }
+
+    /** Compiles the generator's own code, which a large preload also does. It sends nothing to the cluster. */
+    public void warmUpGenerator() throws IOException, InterruptedException {
+        WarmUp.warmUpGenerator(new FeedGenerator(manifest, FeedGenerator.Options.createDefault(0)));
+    }
+
+    /** Books {@code feedCount} feeds in a closed loop with {@code concurrency} open requests. */
+    public LoadReport runPreload(FeedGenerator.Options feeds, long feedCount, int concurrency)
+            throws InterruptedException {
+        client.awaitConnections();
+        client.readTermSum();
+        return createRun(feeds, "preload").runClosedLoop(feedCount, concurrency);
+    }
+
+    public BurstReport runBurst(FeedGenerator.Options feeds, double ratePerS, Duration duration)
+            throws InterruptedException {
+
+        LoadRun run = createRun(feeds, "burst");
+        client.awaitConnections();
+        // Collecting now keeps the garbage of earlier phases out of the measured pauses.
+        System.gc();
+        long initialTermSum = client.readTermSum();
+        ResourceUsage.Meter meter = new ResourceUsage.Meter(manifest);
+        LoadReport load = run.runOpenLoop(ratePerS, duration, feeds.seed());
+        ResourceUsage resources = meter.finishMeasurement(load.confirmedCount() + load.refusedCount());
+        return new BurstReport(
+                ratePerS, duration.toMillis() / 1e3, load, resources, client.readTermSum() - initialTermSum);
+    }
+
+    private LoadRun createRun(FeedGenerator.Options feeds, String phase) {
+        return new LoadRun(
+                client,
+                new FeedGenerator(manifest, feeds),
+                answer -> {},
+                line -> progressListener.accept(phase + " " + line));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        if (history != null) {
+            history.close();
+        }
+    }
+}

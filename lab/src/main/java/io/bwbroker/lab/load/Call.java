@@ -1,0 +1,37 @@
+package io.bwbroker.lab.load;
+
+import io.netty.handler.codec.http.HttpMethod;
+
+/**
+ * One customer call, which {@link LoadClient} repeats unchanged until it has a final answer.
+ *
+ * @param domain the domain to call, which is the origin of the reservation
+ * @param requestId empty for a quote or a status call
+ * @param body JSON, or empty
+ */
+public record Call(Kind kind, String domain, String requestId, String body) {
+    public enum Kind {
+        RESERVE(HttpMethod.PUT, "/v1/reservations/"),
+        GET(HttpMethod.GET, "/v1/reservations/"),
+        RELEASE(HttpMethod.DELETE, "/v1/reservations/"),
+        QUOTE(HttpMethod.POST, "/v1/quotes"),
+        STATUS(HttpMethod.GET, "/v1/status");
+
+        final String method;
+        final String pathPrefix;
+
+        Kind(HttpMethod method, String pathPrefix) {
+            this.method = method.name();
+            this.pathPrefix = pathPrefix;
+        }
+    }
+
+    public static Call createReservation(String domain, String requestId, String body) {
+        return new Call(Kind.RESERVE, domain, requestId, body);
+    }
+
+    /** Returns a call of {@code newKind}, without a body, for the same reservation. */
+    public Call withKind(Kind newKind) {
+        return new Call(newKind, domain, requestId, "");
+    }
+}

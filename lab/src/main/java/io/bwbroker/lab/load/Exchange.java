@@ -1,0 +1,36 @@
+package io.bwbroker.lab.load;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** One HTTP request for a call and its response so far. Confined to the domain's event loop. */
+final class Exchange {
+    final DomainSession.OpenCall openCall;
+    final long sentNanos;
+
+    /** When the call is repeated if this exchange has no response. */
+    final long timeoutNanos;
+
+    /** Whether the timeout also resets the stream. Otherwise a late response is still recorded. */
+    final boolean cancelOnTimeout;
+
+    /** False once the call no longer waits for this exchange. */
+    boolean awaited = true;
+
+    int status;
+    int retryAfterS;
+    byte[] body = {};
+
+    Exchange(DomainSession.OpenCall openCall, long sentNanos, long timeoutNanos, boolean cancelOnTimeout) {
+        this.openCall = openCall;
+        this.sentNanos = sentNanos;
+        this.timeoutNanos = timeoutNanos;
+        this.cancelOnTimeout = cancelOnTimeout;
+    }
+
+    void appendBody(ByteBuf data) {
+        int offset = body.length;
+        body = Arrays.copyOf(body, offset + data.readableBytes());
+        data.getBytes(data.readerIndex(), body, offset, data.readableBytes());
+    }
+}

@@ -1,0 +1,110 @@
+package io.bwbroker.lab.load;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run of open-loop or closed-loop load, sent from the thread that calls its {@code run} method. */
+public final class LoadRun {
+    /** Calls that fall due within this time are sent together, which limits wake-ups at high rates. */
+    private static final long MIN_SLEEP_NANOS = 200_000;
+
+    private static final int DRAIN_POLL_PERIOD_MS = 5;
+
+    private final LoadClient client;
+    private final Supplier<Call> calls;
+    private final Consumer<Answer> answerListener;
+    private final Consumer<String> progressListener;
+    private volatile boolean stopRequested;
+    private volatile boolean cancelled;
+
+    /**
+     * @param answerListener receives each final answer, on an event loop
+     * @param progressListener receives one line of text each second, on a timer thread
+     */
+    public LoadRun(
+            LoadClient client,
+            Supplier<Call> calls,
+            Consumer<Answer> answerListener,
+            Consumer<String> progressListener) {
+        this.client = client;
+        this.calls = calls;
+        this.answerListener = answerListener;
+        this.progressListener = progressListener;
+    }
+
+    /** Ends the sending of an open-loop run early. The run still waits for its open calls. Thread-safe. */
+    public void requestStop() {
+        stopRequested = true;
+    }
+
+    /** Ends an open-loop run without waiting for its open calls. Thread-safe. */
+    public void cancel() {
+        cancelled = true;
+        requestStop();
+    }
+
+    /** Sends calls at Poisson arrival times, however slow the answers are, and waits for all final answers. */
+    public LoadReport runOpenLoop(double ratePerS, Duration duration, long seed) throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(seed);
+        return measureRun((statistics, startNanos) -> {
+            double offsetNanos = 0;
+            while (!stopRequested && offsetNanos < duration.toNanos()) {
+                long scheduledNanos = startNanos + (long) offsetNanos;
+                long remainingNanos = scheduledNanos - System.nanoTime();
+                if (remainingNanos > 0) {
+                    LockSupport.parkNanos(Math.max(remainingNanos, MIN_SLEEP_NANOS));
+                } else {
+                    sendCall(statistics, scheduledNanos, () -> {});
+                    offsetNanos += random.nextExponential() * 1e9 / ratePerS;
+                }
+            }
+        });
+    }
+
+    /** Sends {@code callCount} calls with at most {@code concurrency} open, and waits for all final answers. */
+    public LoadReport runClosedLoop(long callCount, int concurrency) throws InterruptedException {
+        Semaphore permits = new Semaphore(concurrency);
+        return measureRun((statistics, startNanos) -> {
+            for (long index = 0; index < callCount; index++) {
+                permits.acquire();
+                sendCall(statistics, System.nanoTime(), permits::release);
+            }
+        });
+    }
+
+    private interface Sender {
+        void sendCalls(LoadStatistics statistics, long startNanos) throws InterruptedException;
+    }
+
+    private LoadReport measureRun(Sender sender) throws InterruptedException {
+        LoadClient.RetryCounts retriesBefore = client.getRetryCounts();
+        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            long startNanos = System.nanoTime();
+            LoadStatistics statistics = new LoadStatistics(startNanos);
+            timer.scheduleAtFixedRate(() -> progressListener.accept(statistics.describeProgress()), 1, 1, SECONDS);
+            sender.sendCalls(statistics, startNanos);
+            while (!cancelled && statistics.countOpenCalls() > 0) {
+                Thread.sleep(DRAIN_POLL_PERIOD_MS);
+            }
+            return statistics.createReport(client.getRetryCounts().subtract(retriesBefore));
+        }
+    }
+
+    private void sendCall(LoadStatistics statistics, long scheduledNanos, Runnable completionListener) {
+        Call call = calls.get();
+        statistics.recordSend(System.nanoTime() - scheduledNanos);
+        client.sendCall(call, answer -> {
+            answerListener.accept(answer);
+            statistics.recordAnswer(scheduledNanos, answer);
+            completionListener.run();
+        });
+    }
+}

@@ -1,0 +1,281 @@
+package io.bwbroker.lab.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP/2 connection to one node, reopened whenever it closes. Confined to the domain's event loop. */
+final class NodeConnection extends Http2FrameAdapter {
+    private static final AsciiString HTTPS = AsciiString.cached("https");
+    private static final AsciiString AUTHORIZATION = AsciiString.cached("authorization");
+    private static final AsciiString CONTENT_TYPE = AsciiString.cached("content-type");
+    private static final AsciiString JSON = AsciiString.cached("application/json");
+    private static final AsciiString RETRY_AFTER = AsciiString.cached("retry-after");
+    private static final AsciiString BROKER_LEADER = AsciiString.cached("broker-leader");
+    private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final int WINDOW_BYTES = 16 << 20;
+    private static final int MAX_CONSOLIDATED_FLUSHES = 64;
+
+    private final DomainSession session;
+    private final AsciiString url;
+    private final AsciiString authority;
+    private final AsciiString authorization;
+    private final Bootstrap bootstrap;
+    private final IntObjectHashMap<Exchange> exchanges = new IntObjectHashMap<>();
+
+    private @Nullable Channel channel;
+    /** Set from the node's first SETTINGS frame until the connection closes. */
+    private @Nullable ChannelHandlerContext context;
+
+    private int nextStreamId;
+    private long reconnectNanos = System.nanoTime();
+    /** The last read, or the first request after an idle period. */
+    private long activityNanos;
+
+    private long lastTimerNanos;
+    private boolean pingSent;
+    private boolean silent;
+    private String lastError = "not connected yet";
+
+    NodeConnection(DomainSession session, URI uri, String token, SslContext sslContext, Bootstrap template) {
+        this.session = session;
+        url = AsciiString.of(uri.toString());
+        authority = AsciiString.of(uri.getAuthority());
+        authorization = AsciiString.of("Bearer " + token);
+        bootstrap = template.clone().remoteAddress(uri.getHost(), uri.getPort()).handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel newChannel) {
+                newChannel
+                        .pipeline()
+                        .addLast(sslContext.newHandler(newChannel.alloc(), uri.getHost(), uri.getPort()))
+                        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true))
+                        .addLast(new Http2ConnectionHandlerBuilder()
+                                .server(false)
+                                .frameListener(NodeConnection.this)
+                                .encoderEnforceMaxConcurrentStreams(true)
+                                .gracefulShutdownTimeoutMillis(0)
+                                .build())
+                        .addLast(new CloseOnError(cause -> lastError = cause.toString()));
+            }
+        });
+    }
+
+    boolean hasUrl(CharSequence otherUrl) {
+        return url.contentEquals(otherUrl);
+    }
+
+    boolean isUsable() {
+        return context != null && !silent && !getHandler(context).connection().goAwayReceived();
+    }
+
+    String describeState() {
+        return url + ": " + (context == null ? lastError : silent ? "silent" : "connected");
+    }
+
+    /** Requires {@link #isUsable()}. */
+    void sendRequest(Exchange exchange) {
+        ChannelHandlerContext open = Objects.requireNonNull(context);
+        Http2ConnectionHandler handler = getHandler(open);
+        Call call = exchange.openCall.call;
+        if (exchanges.isEmpty() && !pingSent) {
+            activityNanos = exchange.sentNanos;
+        }
+        int streamId = nextStreamId;
+        nextStreamId += 2;
+        exchanges.put(streamId, exchange);
+        Http2Headers headers = new DefaultHttp2Headers(false)
+                .method(call.kind().method)
+                .scheme(HTTPS)
+                .authority(authority)
+                .path(call.kind().pathPrefix + call.requestId())
+                .add(AUTHORIZATION, authorization);
+        boolean hasBody = !call.body().isEmpty();
+        if (hasBody) {
+            headers.add(CONTENT_TYPE, JSON);
+        }
+        handler.encoder().writeHeaders(open, streamId, headers, 0, !hasBody, open.newPromise());
+        if (hasBody) {
+            ByteBuf body = ByteBufUtil.writeUtf8(open.alloc(), call.body());
+            handler.encoder().writeData(open, streamId, body, 0, true, open.newPromise());
+        }
+        handler.flush(open);
+    }
+
+    /** Reconnects, expires exchanges and pings a quiet node. Returns whether the node has just become silent. */
+    boolean runTimers(long nowNanos, long silenceTimeoutNanos) {
+        ChannelHandlerContext open = context;
+        if (open == null) {
+            if (channel == null && nowNanos - reconnectNanos >= 0) {
+                openChannel();
+            }
+            return false;
+        }
+        expireExchanges(open, nowNanos);
+        if (nowNanos - lastTimerNanos > silenceTimeoutNanos / 2) {
+            // This event loop has stalled, so the node's answers may be waiting unread.
+            activityNanos = nowNanos;
+        }
+        lastTimerNanos = nowNanos;
+        long quietNanos = nowNanos - activityNanos;
+        if (!pingSent && !exchanges.isEmpty() && quietNanos > silenceTimeoutNanos / 3) {
+            pingSent = true;
+            getHandler(open).encoder().writePing(open, false, nowNanos, open.newPromise());
+            open.flush();
+        } else if (pingSent && !silent && quietNanos > silenceTimeoutNanos) {
+            silent = true;
+            return true;
+        }
+        return false;
+    }
+
+    List<Exchange> listExchanges() {
+        return List.copyOf(exchanges.values());
+    }
+
+    private void expireExchanges(ChannelHandlerContext open, long nowNanos) {
+        List<Integer> expiredStreamIds = new ArrayList<>();
+        for (var entry : exchanges.entries()) {
+            if (entry.value().awaited && nowNanos - entry.value().timeoutNanos >= 0) {
+                expiredStreamIds.add(entry.key());
+            }
+        }
+        for (int streamId : expiredStreamIds) {
+            Exchange exchange = exchanges.get(streamId);
+            if (exchange == null) {
+                continue;
+            }
+            if (exchange.cancelOnTimeout) {
+                exchanges.remove(streamId);
+                getHandler(open).encoder().writeRstStream(open, streamId, Http2Error.CANCEL.code(), open.newPromise());
+                open.flush();
+            }
+            session.handleMissingResponse(exchange);
+        }
+    }
+
+    private void openChannel() {
+        channel = bootstrap
+                .connect()
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        lastError = String.valueOf(connected.cause().getMessage());
+                    }
+                })
+                .channel();
+        channel.closeFuture().addListener(_ -> handleClose());
+    }
+
+    private void handleClose() {
+        channel = null;
+        context = null;
+        silent = false;
+        pingSent = false;
+        reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+        List<Exchange> lostExchanges = listExchanges();
+        exchanges.clear();
+        lostExchanges.forEach(session::handleMissingResponse);
+    }
+
+    private static Http2ConnectionHandler getHandler(ChannelHandlerContext handlerContext) {
+        return (Http2ConnectionHandler) handlerContext.handler();
+    }
+
+    private void recordRead() {
+        activityNanos = System.nanoTime();
+        pingSent = false;
+        silent = false;
+    }
+
+    @Override
+    public void onSettingsRead(ChannelHandlerContext readContext, Http2Settings settings) throws Http2Exception {
+        if (context == null && readContext.channel() == channel) {
+            context = readContext;
+            nextStreamId = 3;
+            var connection = getHandler(readContext).connection();
+            connection
+                    .local()
+                    .flowController()
+                    .incrementWindowSize(
+                            connection.connectionStream(), WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+        }
+        recordRead();
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext readContext, long data) {
+        recordRead();
+    }
+
+    @Override
+    public void onHeadersRead(
+            ChannelHandlerContext readContext,
+            int streamId,
+            Http2Headers headers,
+            int streamDependency,
+            short weight,
+            boolean exclusive,
+            int padding,
+            boolean endOfStream) {
+        recordRead();
+        Exchange exchange = exchanges.get(streamId);
+        if (exchange != null) {
+            exchange.status = AsciiString.of(headers.status()).parseInt();
+            exchange.retryAfterS = headers.getInt(RETRY_AFTER, 0);
+            CharSequence leaderUrl = headers.get(BROKER_LEADER);
+            if (leaderUrl != null) {
+                session.updateLeader(leaderUrl);
+            }
+            completeIfEnded(streamId, exchange, endOfStream);
+        }
+    }
+
+    @Override
+    public int onDataRead(
+            ChannelHandlerContext readContext, int streamId, ByteBuf data, int padding, boolean endOfStream) {
+        Exchange exchange = exchanges.get(streamId);
+        if (exchange != null) {
+            exchange.appendBody(data);
+            completeIfEnded(streamId, exchange, endOfStream);
+        }
+        return data.readableBytes() + padding;
+    }
+
+    private void completeIfEnded(int streamId, Exchange exchange, boolean endOfStream) {
+        if (endOfStream) {
+            exchanges.remove(streamId);
+            session.handleResponse(exchange, this);
+        }
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext readContext, int streamId, long errorCode) {
+        recordRead();
+        Exchange exchange = exchanges.remove(streamId);
+        if (exchange != null) {
+            session.handleMissingResponse(exchange);
+        }
+    }
+}

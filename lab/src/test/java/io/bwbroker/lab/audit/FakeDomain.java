@@ -1,0 +1,106 @@
+package io.bwbroker.lab.audit;
+
+import io.bwbroker.client.Directory;
+import io.bwbroker.client.OperatorClient.Allocation;
+import io.bwbroker.client.OperatorClient.Decision;
+import io.bwbroker.client.OperatorClient.Hold;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
+import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.client.Reservation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Listings that a test edits, also between two reads of the audit. */
+final class FakeDomain implements DomainRecords {
+    enum Listing {
+        RESERVATIONS,
+        ALLOCATIONS,
+        HOLDS,
+        CHARGES
+    }
+
+    final Map<String, Reservation> reservations = new LinkedHashMap<>();
+    final List<LinkLoad> links = new ArrayList<>();
+    final List<MaintenanceWindow> windows = new ArrayList<>();
+    final List<Hold> holds = new ArrayList<>();
+    final List<Allocation> allocations = new ArrayList<>();
+    final List<Decision> decisions = new ArrayList<>();
+    final List<LedgerEntry> charges = new ArrayList<>();
+    final List<LedgerEntry> credits = new ArrayList<>();
+
+    private final Directory directory;
+    private final Map<Listing, Runnable> actions = new HashMap<>();
+
+    FakeDomain(Directory directory) {
+        this.directory = directory;
+    }
+
+    /** Runs {@code action} once, just after the next read of {@code listing}. */
+    void runAfterRead(Listing listing, Runnable action) {
+        actions.put(listing, action);
+    }
+
+    private <T> List<T> readListing(Listing listing, List<T> lines) {
+        List<T> copy = List.copyOf(lines);
+        Runnable action = actions.remove(listing);
+        if (action != null) {
+            action.run();
+        }
+        return copy;
+    }
+
+    @Override
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public Set<String> listCustomers() {
+        return Set.of(FakeFederation.CUSTOMER);
+    }
+
+    @Override
+    public void forEachReservation(Consumer<Reservation> consumer) {
+        readListing(Listing.RESERVATIONS, List.copyOf(reservations.values())).forEach(consumer);
+    }
+
+    @Override
+    public List<LinkLoad> listLinks() {
+        return links;
+    }
+
+    @Override
+    public List<MaintenanceWindow> listMaintenanceWindows() {
+        return windows;
+    }
+
+    @Override
+    public List<Hold> listHolds() {
+        return readListing(Listing.HOLDS, holds);
+    }
+
+    @Override
+    public List<Allocation> listAllocations() {
+        return readListing(Listing.ALLOCATIONS, allocations);
+    }
+
+    @Override
+    public void forEachDecision(Consumer<Decision> consumer) {
+        decisions.forEach(consumer);
+    }
+
+    @Override
+    public void forEachCharge(Consumer<LedgerEntry> consumer) {
+        readListing(Listing.CHARGES, charges).forEach(consumer);
+    }
+
+    @Override
+    public void forEachCredit(Consumer<LedgerEntry> consumer) {
+        credits.forEach(consumer);
+    }
+}

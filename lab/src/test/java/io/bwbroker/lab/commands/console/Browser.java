@@ -1,0 +1,162 @@
+package io.bwbroker.lab.commands.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.openqa.selenium.Alert;
+import org.openqa.selenium.By;
+import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium. Elements are named by CSS selector, and every step waits until it can succeed. */
+final class Browser implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final ChromeDriver driver;
+
+    /** Skips the calling test if there is no browser. */
+    Browser(String url) {
+        Optional<File> browserFile = findExecutable("chromium", "chromium-browser", "google-chrome");
+        Optional<File> driverFile = findExecutable("chromedriver");
+        assumeTrue(browserFile.isPresent() && driverFile.isPresent(), "chromium and chromedriver must be on PATH");
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(browserFile.get())
+                .addArguments(
+                        "--headless",
+                        "--window-size=1500,1100",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--disable-dev-shm-usage",
+                        "--disable-background-networking",
+                        "--disable-component-update");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driverFile.get())
+                        .build(),
+                options);
+        driver.get(url);
+    }
+
+    void click(String selector) throws InterruptedException {
+        retryUntilSuccess(() -> findElement(selector).click());
+    }
+
+    /** Sends the event directly, since the centre of a curve's bounding box is not on the curve. */
+    void clickShape(String selector) throws InterruptedException {
+        retryUntilSuccess(
+                () -> driver.executeScript("arguments[0].dispatchEvent(new Event('click'))", findElement(selector)));
+    }
+
+    void typeText(String selector, String text) throws InterruptedException {
+        retryUntilSuccess(() -> {
+            findElement(selector).clear();
+            findElement(selector).sendKeys(text);
+        });
+    }
+
+    /** Clicks twice at one position, slowly enough for the first click to get its answer. */
+    void doubleClick(String selector) throws InterruptedException {
+        retryUntilSuccess(() -> new Actions(driver)
+                .moveToElement(findElement(selector))
+                .click()
+                .pause(Duration.ofMillis(400))
+                .click()
+                .perform());
+    }
+
+    /** Returns the text of the dialog. */
+    String acceptDialog() {
+        Alert dialog = driver.switchTo().alert();
+        String text = dialog.getText();
+        dialog.accept();
+        return text;
+    }
+
+    void clickButton(String containerSelector, String label) throws InterruptedException {
+        retryUntilSuccess(() -> findElement(containerSelector)
+                .findElement(By.xpath(".//button[.='" + label + "']"))
+                .click());
+    }
+
+    String getText(String selector) {
+        return findElement(selector).getText();
+    }
+
+    void openUrl(String url) {
+        driver.get(url);
+    }
+
+    void reloadPage() {
+        driver.navigate().refresh();
+    }
+
+    /** Waits until the visible text of {@code selector} contains a match of the regular expression {@code pattern}. */
+    void awaitText(String selector, String pattern) throws InterruptedException {
+        retryUntilSuccess(() -> assertThat(findElement(selector).getText()).containsPattern("(?s)" + pattern));
+    }
+
+    void awaitCount(String selector, int expectedCount) throws InterruptedException {
+        retryUntilSuccess(() -> assertThat(driver.findElements(By.cssSelector(selector)))
+                .as(selector)
+                .hasSize(expectedCount));
+    }
+
+    /** Returns the script errors and CSP violations so far. Failed calls are left out, since the page shows them. */
+    List<String> listErrors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.matches(".*/api/.*Failed to load resource.*"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private WebElement findElement(String selector) {
+        return driver.findElement(By.cssSelector(selector));
+    }
+
+    private static void retryUntilSuccess(Runnable step) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            try {
+                step.run();
+                return;
+            } catch (AssertionError
+                    | NoSuchElementException
+                    | StaleElementReferenceException
+                    | ElementNotInteractableException _) {
+                Thread.sleep(100);
+            }
+        }
+        step.run();
+    }
+
+    private static Optional<File> findExecutable(String... names) {
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                .flatMap(directory -> Stream.of(names).map(name -> Path.of(directory, name)))
+                .filter(Files::isExecutable)
+                .map(Path::toFile)
+                .findFirst();
+    }
+}

@@ -1,0 +1,223 @@
+package io.bwbroker.node.documents;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.node.json.Json;
+import io.bwbroker.node.json.Timestamps;
+import io.bwbroker.proto.Alternatives;
+import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Writes reservations and quotes as customers see them. */
+public final class ReservationDocuments {
+    public static final String PENDING = "pending";
+    public static final String CONFIRMED = "confirmed";
+    public static final String REFUSED = "refused";
+
+    private ReservationDocuments() {}
+
+    public static String getOutcome(Reservation reservation) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED, RELEASING, RELEASED -> CONFIRMED;
+            case REFUSED -> REFUSED;
+            case UNDECIDED, COMMITTING, UNRECOGNIZED -> PENDING;
+        };
+    }
+
+    /** Returns the state at {@code nowS}, or the empty string unless the reservation is confirmed. */
+    public static String getState(Reservation reservation, long nowS) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED ->
+                nowS < reservation.getStartS() ? "scheduled" : nowS < reservation.getEndS() ? "active" : "ended";
+            case RELEASING -> "releasing";
+            case RELEASED -> "released";
+            case UNDECIDED, COMMITTING, REFUSED, UNRECOGNIZED -> "";
+        };
+    }
+
+    public static String getReasonName(Refusal.Reason reason) {
+        return reason.name().toLowerCase(Locale.ROOT);
+    }
+
+    public static void writeReservation(JsonGenerator json, String origin, Reservation reservation, long nowS)
+            throws IOException {
+        json.writeStringField(
+                "reservation_id", origin + '/' + reservation.getCustomer() + '/' + reservation.getRequestId());
+        json.writeStringField("request_id", reservation.getRequestId());
+        json.writeStringField("outcome", getOutcome(reservation));
+        Json.writeUnlessEmpty(json, "state", getState(reservation, nowS));
+        writeNegotiation(json, reservation);
+        if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
+            writeCredits(json, reservation);
+        }
+        if (reservation.getPhase() == Phase.RELEASED) {
+            Json.writeTime(json, "released_at", reservation.getReleasedAtS());
+        }
+        Json.writeUnlessEmpty(json, "extends", reservation.getRequest().getExtendedRequestId());
+        ReservationRequest request = Requests.getEffective(reservation);
+        Json.writeUnlessEmpty(json, "diverse_from", request.getDiverseFrom());
+        Json.writeUnlessEmpty(json, "replaces", request.getReplaces());
+        Json.writeUnlessEmpty(json, "replaced_by", reservation.getReplacedBy());
+        Json.writeUnlessEmpty(json, "group_id", reservation.getGroupId());
+        if (request.getLabelsCount() > 0) {
+            json.writeObjectFieldStart("labels");
+            for (Map.Entry<String, String> label : new TreeMap<>(request.getLabelsMap()).entrySet()) {
+                json.writeStringField(label.getKey(), label.getValue());
+            }
+            json.writeEndObject();
+        }
+        if (reservation.getLeftBehindCount() > 0) {
+            Json.writeStrings(json, "left_behind", reservation.getLeftBehindList());
+        }
+        if (reservation.getExtensionsCount() > 0) {
+            Json.writeStrings(
+                    json,
+                    "extensions",
+                    reservation.getExtensionsList().stream()
+                            .map(Extension::getRequestId)
+                            .toList());
+        }
+        if (reservation.getBackupsCount() > 0) {
+            Json.writeStrings(json, "backups", reservation.getBackupsList());
+        }
+        Json.writeTimeMs(json, "created_at", reservation.getArrivalMs());
+    }
+
+    public static void writeQuote(JsonGenerator json, Reservation quote) throws IOException {
+        json.writeBooleanField("available", quote.getPhase() == Phase.CONFIRMED);
+        writeNegotiation(json, quote);
+        if (quote.hasReplacedCreditMicros()) {
+            json.writeNumberField("replaced_credit_micros", quote.getReplacedCreditMicros());
+        }
+        if (quote.hasAlternatives()) {
+            Alternatives alternatives = quote.getAlternatives();
+            json.writeObjectFieldStart("alternatives");
+            json.writeNumberField("max_mbps", alternatives.getMaxMbps());
+            Json.writeNullable(
+                    json,
+                    "earlier_start",
+                    alternatives.hasEarlierStartS() ? Timestamps.formatTime(alternatives.getEarlierStartS()) : "");
+            Json.writeNullable(
+                    json,
+                    "later_start",
+                    alternatives.hasLaterStartS() ? Timestamps.formatTime(alternatives.getLaterStartS()) : "");
+            json.writeEndObject();
+        }
+    }
+
+    /** A group is pending for as long as a member is. */
+    public static String getOutcome(GroupStatus group) {
+        Set<String> outcomes = group.getReservationsList().stream()
+                .map(ReservationDocuments::getOutcome)
+                .collect(Collectors.toSet());
+        return outcomes.contains(PENDING) ? PENDING : outcomes.contains(REFUSED) ? REFUSED : CONFIRMED;
+    }
+
+    public static void writeGroup(JsonGenerator json, String origin, GroupStatus group, long nowS) throws IOException {
+        json.writeStringField("group_id", group.getGroupId());
+        json.writeStringField("outcome", getOutcome(group));
+        Json.writeObjects(
+                json,
+                "reservations",
+                group.getReservationsList(),
+                (_, member) -> writeReservation(json, origin, member, nowS));
+        for (Reservation member : group.getReservationsList()) {
+            Refusal refusal = member.getRefusal();
+            if (member.hasRefusal()
+                    && !(refusal.getReason() == Refusal.Reason.POLICY
+                            && refusal.getRule().equals(Limits.GROUP_RULE)
+                            && refusal.getDomain().equals(origin))) {
+                json.writeStringField("refused_request_id", member.getRequestId());
+                json.writeFieldName("refusal");
+                Json.writeObject(json, refusal, ReservationDocuments::writeRefusal);
+                return;
+            }
+        }
+    }
+
+    public static void writeCredits(JsonGenerator json, Reservation reservation) throws IOException {
+        json.writeNumberField(
+                "credit_micros",
+                reservation.getHopsList().stream()
+                        .mapToLong(Hop::getCreditMicros)
+                        .sum());
+        // The credits are not part of hops, which must not change once the outcome is final.
+        json.writeObjectFieldStart("credit_micros_by_domain");
+        for (Hop hop : reservation.getHopsList()) {
+            json.writeNumberField(hop.getDomain(), hop.getCreditMicros());
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeNegotiation(JsonGenerator json, Reservation reservation) throws IOException {
+        String outcome = getOutcome(reservation);
+        boolean pending = outcome.equals(PENDING);
+        boolean confirmed = outcome.equals(CONFIRMED);
+        json.writeStringField("source", reservation.getSource());
+        json.writeStringField("destination", reservation.getDestination());
+        json.writeNumberField("mbps", reservation.getMbps());
+        Json.writeTime(json, "start", reservation.getStartS());
+        Json.writeTime(json, "end", reservation.getEndS());
+        Json.writeStrings(json, "path", pending ? List.of() : reservation.getPathList());
+        Json.writeObjects(
+                json,
+                "hops",
+                pending ? List.of() : reservation.getHopsList(),
+                (_, hop) -> writeHop(json, hop, confirmed));
+        json.writeNumberField("total_micros", confirmed ? reservation.getTotalMicros() : 0);
+        if (outcome.equals(REFUSED)) {
+            json.writeFieldName("refusal");
+            Json.writeObject(json, reservation.getRefusal(), ReservationDocuments::writeRefusal);
+        }
+        if (!pending && reservation.getEarlierRefusalsCount() > 0) {
+            Json.writeObjects(
+                    json, "earlier_refusals", reservation.getEarlierRefusalsList(), ReservationDocuments::writeRefusal);
+        }
+    }
+
+    private static void writeHop(JsonGenerator json, Hop hop, boolean charged) throws IOException {
+        json.writeStringField("domain", hop.getDomain());
+        json.writeStringField("decision", RecordDocuments.getDecisionName(hop.getAdmitted()));
+        if (charged) {
+            json.writeNumberField("charge_micros", hop.getChargeMicros());
+        }
+        if (hop.hasOffer()) {
+            json.writeNumberField("refundable_micros", hop.getOffer().getUsageMicros());
+            List<RefundTier> tiers = hop.getOffer().getRefundTiersList();
+            Json.writeObjects(
+                    json,
+                    "refund_tiers",
+                    tiers.isEmpty()
+                            ? List.of(RefundTier.newBuilder()
+                                    .setRefundPercent(100)
+                                    .build())
+                            : tiers,
+                    (_, tier) -> {
+                        json.writeNumberField("min_notice_s", tier.getMinNoticeS());
+                        json.writeNumberField("refund_percent", tier.getRefundPercent());
+                    });
+        }
+    }
+
+    private static void writeRefusal(JsonGenerator json, Refusal refusal) throws IOException {
+        json.writeStringField("reason", getReasonName(refusal.getReason()));
+        json.writeStringField("domain", refusal.getDomain());
+        Json.writeUnlessEmpty(json, "link", refusal.getLink());
+        Json.writeUnlessEmpty(json, "rule", refusal.getRule());
+        json.writeStringField("detail", refusal.getDetail());
+    }
+}

@@ -1,0 +1,66 @@
+package io.bwbroker.node.http;
+
+import io.bwbroker.core.model.names.Tokens;
+import io.bwbroker.node.http.transport.ApiLimits;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.DomainConfig;
+import io.netty.util.AsciiString;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the credential of a bearer token. Timing depends only on a token's length and hash, never on its prefix. */
+final class Authenticator {
+    private record VerifiedHeader(byte[] value, Credential credential) {}
+
+    private static final String SCHEME_PREFIX = "Bearer ";
+    private static final int MAX_VERIFIED_COUNT = 4;
+
+    private final Map<String, Credential> credentialsByHash = new HashMap<>();
+    private final List<VerifiedHeader> verifiedHeaders = new ArrayList<>();
+    private @Nullable DomainConfig indexedConfig;
+
+    static boolean isBearer(@Nullable AsciiString authorization) {
+        return authorization != null
+                && authorization.length() <= ApiLimits.MAX_AUTHORIZATION_BYTES
+                && authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length());
+    }
+
+    /** {@code authorization} must satisfy {@link #isBearer}. */
+    static String parseToken(AsciiString authorization) {
+        return authorization.toString(SCHEME_PREFIX.length()).strip();
+    }
+
+    /** A new {@code config} drops all cached results. */
+    @Nullable
+    Credential findCredential(Exchange exchange, DomainConfig config) {
+        AsciiString authorization = exchange.getAuthorization();
+        if (authorization == null || !isBearer(authorization)) {
+            return null;
+        }
+        if (config != indexedConfig) {
+            indexedConfig = config;
+            verifiedHeaders.clear();
+            credentialsByHash.clear();
+            config.getCredentialsList().forEach(entry -> credentialsByHash.put(entry.getTokenSha256(), entry));
+        }
+        byte[] value = authorization.toByteArray();
+        for (VerifiedHeader verified : verifiedHeaders) {
+            if (MessageDigest.isEqual(value, verified.value())) {
+                return verified.credential();
+            }
+        }
+        Credential credential = credentialsByHash.get(Tokens.hashToken(parseToken(authorization)));
+        if (credential != null) {
+            if (verifiedHeaders.size() == MAX_VERIFIED_COUNT) {
+                verifiedHeaders.removeLast();
+            }
+            verifiedHeaders.addFirst(new VerifiedHeader(value, credential));
+        }
+        return credential;
+    }
+}

@@ -1,0 +1,207 @@
+package io.bwbroker.node.http;
+
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.proto.Credential;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A routed request, used on the state thread. It outlives its exchange: a client that cancels stops no setup. A
+ * continuation that is passed to this class may throw {@link InvalidInputException}, which becomes the response.
+ */
+public final class Call {
+    /** Calls one method of the broker, and does nothing else that can throw. */
+    public interface BrokerInvocation<T> {
+        void invoke(Consumer<Reply<T>> callback);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Call.class);
+
+    private final Dispatcher dispatcher;
+    private final ApiContext context;
+    private final Exchange exchange;
+    private final RouteTable.Match match;
+    private final long startNanos = System.nanoTime();
+    private Credential credential = Credential.getDefaultInstance();
+    private boolean finished;
+
+    Call(Dispatcher dispatcher, ApiContext context, Exchange exchange, RouteTable.Match match) {
+        this.dispatcher = dispatcher;
+        this.context = context;
+        this.exchange = exchange;
+        this.match = match;
+    }
+
+    public Exchange getExchange() {
+        return exchange;
+    }
+
+    public Credential getCredential() {
+        return credential;
+    }
+
+    public byte[] getBody() {
+        return exchange.getBody();
+    }
+
+    /** Returns the decoded value of the route's path parameter. */
+    public String getParameter() {
+        String encoded = match.parameter();
+        try {
+            return encoded.indexOf('%') < 0 ? encoded : new QueryStringDecoder(encoded).path();
+        } catch (IllegalArgumentException e) {
+            String pattern = match.route().pattern();
+            throw new InvalidInputException(
+                    pattern.substring(pattern.indexOf('{') + 1, pattern.indexOf('}')),
+                    "has an invalid percent-encoding");
+        }
+    }
+
+    public Query parseQuery() {
+        return new Query(exchange.getUri());
+    }
+
+    public long getElapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    public void respond(Response response) {
+        finish();
+        exchange.respond(response);
+    }
+
+    /** Begins a streamed response, which the caller continues on the exchange. */
+    public void beginStream(CharSequence contentType) {
+        finish();
+        exchange.beginStream(contentType);
+    }
+
+    /** Dispatches a call that may have had an effect again if its route permits that, or else answers {@code failure}. */
+    public void retryUnknownOutcome(Response failure) {
+        if (match.route().repeatable()) {
+            retry(failure);
+        } else {
+            respond(failure);
+        }
+    }
+
+    /** Dispatches a call that had no effect again, or answers {@code failure} if no leader is reached in time. */
+    public void retry(Response failure) {
+        dispatcher.holdCall(this, failure);
+    }
+
+    /** Runs {@code onSuccess} in a later task, where it may call the broker. A failure becomes the response. */
+    public <T> void callBroker(BrokerInvocation<T> invocation, Consumer<T> onSuccess) {
+        callBroker(invocation, onSuccess, this::fail);
+    }
+
+    public <T> void callBroker(
+            BrokerInvocation<T> invocation, Consumer<T> onSuccess, Consumer<Reply.Failure<T>> onFailure) {
+        invokeBroker(invocation, reply -> context.eventLoop().execute(() -> handleReply(reply, onSuccess, onFailure)));
+    }
+
+    /** Runs {@code onSuccess} inside the broker's callback, where it may open a snapshot but not call the broker. */
+    public <T> void callBrokerInline(BrokerInvocation<T> invocation, Consumer<T> onSuccess) {
+        invokeBroker(invocation, reply -> handleReply(reply, onSuccess, this::fail));
+    }
+
+    /** Performs a linearizable read. {@code query} must not throw. */
+    public <T> void read(Function<DomainView, T> query, Consumer<T> onSuccess) {
+        callBroker(callback -> context.broker().read(query, callback), onSuccess);
+    }
+
+    /** Runs {@code onSuccess} on the state thread. A failure of {@code future} becomes the response. */
+    public <T> void await(CompletableFuture<T> future, Consumer<T> onSuccess) {
+        future.whenCompleteAsync(
+                (value, error) -> {
+                    if (error == null) {
+                        runGuarded(() -> onSuccess.accept(value));
+                    } else {
+                        fail(
+                                error instanceof CompletionException && error.getCause() != null
+                                        ? error.getCause()
+                                        : error);
+                    }
+                },
+                context.eventLoop());
+    }
+
+    public void fail(Reply.Failure<?> failure) {
+        Response problem = dispatcher.getProblem(failure);
+        if (failure.kind() == Reply.Kind.NOT_LEADER) {
+            retryUnknownOutcome(problem);
+        } else {
+            respond(problem);
+        }
+    }
+
+    /** Answers with 500, or with the problem that an {@link InvalidInputException} describes. */
+    public void fail(Throwable error) {
+        switch (error) {
+            case InvalidInputException invalid -> fail((Reply.Failure<?>) invalid.toReply());
+            case VirtualMachineError _ -> context.fatalErrorHandler().accept(error);
+            default -> {
+                LOG.error(
+                        "API call failed: method={} route={}",
+                        match.route().method(),
+                        match.route().pattern(),
+                        error);
+                respond(Response.createProblem(500, "the node failed to answer; its log has the cause"));
+            }
+        }
+    }
+
+    Route getRoute() {
+        return match.route();
+    }
+
+    void runHandler(Credential caller) {
+        credential = caller;
+        runGuarded(() -> {
+            match.route().checkRequest(exchange);
+            match.route().handler().accept(this);
+        });
+    }
+
+    /** Stops counting the call toward the limit of unanswered calls. */
+    void finish() {
+        if (!finished) {
+            finished = true;
+            dispatcher.releaseCall(exchange);
+        }
+    }
+
+    private <T> void invokeBroker(BrokerInvocation<T> invocation, Consumer<Reply<T>> callback) {
+        try {
+            invocation.invoke(callback);
+        } catch (RuntimeException | Error violation) {
+            context.fatalErrorHandler().accept(violation);
+        }
+    }
+
+    private <T> void handleReply(Reply<T> reply, Consumer<T> onSuccess, Consumer<Reply.Failure<T>> onFailure) {
+        runGuarded(() -> {
+            switch (reply) {
+                case Reply.Success<T> success -> onSuccess.accept(success.value());
+                case Reply.Failure<T> failure -> onFailure.accept(failure);
+            }
+        });
+    }
+
+    private void runGuarded(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | Error error) {
+            fail(error);
+        }
+    }
+}

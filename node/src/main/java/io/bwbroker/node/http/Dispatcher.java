@@ -1,0 +1,255 @@
+package io.bwbroker.node.http;
+
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.http.Route.Access;
+import io.bwbroker.node.http.transport.ApiLimits;
+import io.bwbroker.node.http.transport.ClientExchange;
+import io.bwbroker.node.http.transport.ConnectionSet;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.raft.replica.Replica;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Admits requests, and runs each on this node, forwards it to the leader, or holds it until there is a leader. */
+public final class Dispatcher implements ConnectionSet.Handler {
+    /** What the edge loop knows of the state. It decides only where a connection is served, never what a call may do. */
+    record PublishedView(DomainConfig config, @Nullable AsciiString leaderUrl) {}
+
+    private record HeldCall(Call call, Response failure) {}
+
+    private record CachedProblem(Reply.Failure<?> failure, Response response) {}
+
+    /** Covers the failures that no change of this node's status follows, such as a refused connection. */
+    private static final long RETRY_INTERVAL_MS = 40;
+
+    private static final int MAX_TOKEN_RECHECK_COUNT = 64;
+
+    /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
+    private static final class Problems {
+        static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
+        static final Response UNKNOWN_TOKEN = Response.createProblem(401, "the token is not valid in this domain");
+        static final Response NO_LEADER = Response.createProblem(503, "the domain has no reachable leader");
+    }
+
+    private final ApiContext context;
+    private final ApiLimits limits;
+    private final RouteTable routes;
+    private final ApiCounters counters;
+    private final LeaderLocator leaderLocator;
+    private final Forwarder forwarder;
+    private final Authenticator authenticator = new Authenticator();
+    private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
+    private List<HeldCall> heldCalls = new ArrayList<>();
+    private @Nullable CachedProblem lastProblem;
+    private boolean retryScheduled;
+    private int callWeight;
+    private int tokenRecheckCount;
+
+    public Dispatcher(ApiContext context, ApiLimits limits, RouteTable routes, ApiCounters counters) {
+        this.context = context;
+        this.limits = limits;
+        this.routes = routes;
+        this.counters = counters;
+        this.leaderLocator = new LeaderLocator(context);
+        this.forwarder = new Forwarder(context, limits);
+    }
+
+    @Override
+    public void handleRequest(ClientExchange exchange) {
+        dispatchRequest(exchange);
+    }
+
+    void dispatchRequest(Exchange exchange) {
+        RouteTable.Match match = routes.screenRequest(exchange);
+        if (match == null) {
+            return;
+        }
+        if (match.route().access() == Access.PUBLIC) {
+            admitCall(exchange, match).runHandler(Credential.getDefaultInstance());
+        } else if (callWeight >= limits.maxCallCount()) {
+            exchange.respond(Problems.OVERLOADED);
+        } else {
+            dispatchCall(admitCall(exchange, match));
+        }
+    }
+
+    /** Any thread may call this method. */
+    PublishedView getPublishedView() {
+        return publishedView;
+    }
+
+    public void publishView() {
+        publishedView = new PublishedView(context.broker().getLocalView().getConfig(), leaderLocator.findLeaderUrl());
+    }
+
+    @Override
+    public int getMaxBodyBytes(Exchange exchange) {
+        return routes.getMaxBodyBytes(
+                exchange,
+                authenticator.findCredential(
+                        exchange, context.broker().getLocalView().getConfig()));
+    }
+
+    @Override
+    public @Nullable AsciiString getLeaderUrl() {
+        return leaderLocator.findLeaderUrl();
+    }
+
+    @Override
+    public void countResponse(int status) {
+        counters.countResponse(status);
+    }
+
+    @Override
+    public void reportFatalError(Throwable error) {
+        context.fatalErrorHandler().accept(error);
+    }
+
+    /** Must run in a task of its own, since it calls the broker. */
+    public void onStatusChanged() {
+        publishView();
+        forwarder.setLeader(leaderLocator.findLeader());
+        dispatchHeldCalls();
+    }
+
+    public void close() {
+        forwarder.setLeader(null);
+        takeHeldCalls().forEach(held -> held.call().respond(held.failure()));
+    }
+
+    void holdCall(Call call, Response failure) {
+        if (TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) >= limits.leaderTimeoutMs()) {
+            call.respond(failure);
+            return;
+        }
+        heldCalls.add(new HeldCall(call, failure));
+        if (!retryScheduled) {
+            retryScheduled = true;
+            context.eventLoop().schedule(this::runRetryTimer, RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    void releaseCall(Exchange exchange) {
+        callWeight -= getWeight(exchange);
+    }
+
+    /** An overloaded broker repeats one failure, so the last one is cached. */
+    Response getProblem(Reply.Failure<?> failure) {
+        if (lastProblem == null || !lastProblem.failure().equals(failure)) {
+            lastProblem = new CachedProblem(failure, createProblem(failure));
+        }
+        return lastProblem.response();
+    }
+
+    static Response createProblem(Reply.Failure<?> failure) {
+        int status = switch (failure.kind()) {
+            case INVALID -> 400;
+            case NOT_FOUND -> 404;
+            case CONFLICT -> 409;
+            case NOT_ORIGIN -> 421;
+            case PARAMETER_MISMATCH -> 422;
+            case OVERLOADED -> 429;
+            case UNAVAILABLE, NOT_LEADER -> 503;
+        };
+        return Response.createProblem(status, failure.field(), failure.detail());
+    }
+
+    private Call admitCall(Exchange exchange, RouteTable.Match match) {
+        callWeight += getWeight(exchange);
+        return new Call(this, context, exchange, match);
+    }
+
+    private static int getWeight(Exchange exchange) {
+        return 1 + exchange.getRequestBytes() / 1_024;
+    }
+
+    private void dispatchCall(Call call) {
+        if (context.replica().getStatus().role() == Replica.Role.LEADER) {
+            Credential credential = authenticator.findCredential(
+                    call.getExchange(), context.broker().getLocalView().getConfig());
+            if (credential == null) {
+                recheckToken(call);
+            } else {
+                authorizeCall(call, credential);
+            }
+            return;
+        }
+        Member leader = leaderLocator.findLeader();
+        if (leader == null || leader.id().equals(context.config().node())) {
+            holdCall(call, Problems.NO_LEADER);
+        } else if (call.getExchange().isForwarded()) {
+            call.respond(Problems.NO_LEADER);
+        } else {
+            forwarder.forwardCall(call, leader);
+        }
+    }
+
+    /** A deposed leader lacks the tokens that its successor has issued, so a 401 needs a linearizable read. */
+    private void recheckToken(Call call) {
+        if (tokenRecheckCount == MAX_TOKEN_RECHECK_COUNT) {
+            call.respond(
+                    context.broker().getLocalView().getConfig().hasDirectory()
+                            ? Problems.UNKNOWN_TOKEN
+                            : Problems.NO_LEADER);
+            return;
+        }
+        tokenRecheckCount++;
+        call.<DomainConfig>callBroker(
+                callback -> context.broker().read(DomainView::getConfig, callback),
+                config -> {
+                    tokenRecheckCount--;
+                    Credential credential = authenticator.findCredential(call.getExchange(), config);
+                    if (credential == null) {
+                        call.respond(Problems.UNKNOWN_TOKEN);
+                    } else {
+                        authorizeCall(call, credential);
+                    }
+                },
+                failure -> {
+                    tokenRecheckCount--;
+                    call.retry(getProblem(failure));
+                });
+    }
+
+    private static void authorizeCall(Call call, Credential credential) {
+        boolean operator = credential.getCustomer().isEmpty();
+        if (!call.getRoute().permits(credential)) {
+            call.respond(Response.createProblem(
+                    403, "this call needs " + (operator ? "a customer token" : "an operator token")));
+        } else {
+            call.runHandler(credential);
+        }
+    }
+
+    private void runRetryTimer() {
+        retryScheduled = false;
+        dispatchHeldCalls();
+    }
+
+    private void dispatchHeldCalls() {
+        for (HeldCall held : takeHeldCalls()) {
+            Exchange exchange = held.call().getExchange();
+            // A forwarded call closes when its sender has dispatched it elsewhere.
+            if (exchange.isClosed()
+                    && (exchange.isForwarded() || exchange.getMethod().equals("GET"))) {
+                held.call().finish();
+            } else {
+                dispatchCall(held.call());
+            }
+        }
+    }
+
+    private List<HeldCall> takeHeldCalls() {
+        List<HeldCall> calls = heldCalls;
+        heldCalls = new ArrayList<>();
+        return calls;
+    }
+}

@@ -1,0 +1,74 @@
+package io.bwbroker.node.http;
+
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.node.http.transport.ApiLimits;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.proto.Credential;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One operation of the API. A request with a query parameter or a body that the route does not declare is rejected
+ * before the handler runs.
+ *
+ * @param pattern a path in which at most one segment is a parameter, written in braces
+ * @param repeatable whether the call may run again when a leader failed before its outcome was known
+ * @param maxBodyBytes 0 if the route takes no body
+ * @param handler runs on the state thread, and on the leader unless {@code access} is {@code PUBLIC}; it may throw
+ *     {@code InvalidInputException}
+ */
+public record Route(
+        String method,
+        String pattern,
+        Access access,
+        boolean repeatable,
+        List<String> queryParameters,
+        int maxBodyBytes,
+        Consumer<Call> handler) {
+    public enum Access {
+        /** Needs no token, and is answered by the called node. Callers share responses, so it takes no parameter. */
+        PUBLIC,
+        ANY_TOKEN,
+        CUSTOMER,
+        OPERATOR
+    }
+
+    /** The route takes no query parameter, and a body unless {@code method} is GET or DELETE. */
+    public Route(String method, String pattern, Access access, Consumer<Call> handler) {
+        this(
+                method,
+                pattern,
+                access,
+                true,
+                List.of(),
+                method.equals("GET") || method.equals("DELETE") ? 0 : ApiLimits.MAX_BODY_BYTES,
+                handler);
+    }
+
+    public Route withoutRepetition() {
+        return new Route(method, pattern, access, false, queryParameters, maxBodyBytes, handler);
+    }
+
+    public Route withQueryParameters(String... names) {
+        return new Route(method, pattern, access, repeatable, List.of(names), maxBodyBytes, handler);
+    }
+
+    /** A limit above {@link ApiLimits#MAX_BODY_BYTES} applies only to a caller whose token permits the call. */
+    public Route withMaxBodyBytes(int byteCount) {
+        return new Route(method, pattern, access, repeatable, queryParameters, byteCount, handler);
+    }
+
+    boolean permits(Credential credential) {
+        return access != (credential.getCustomer().isEmpty() ? Access.CUSTOMER : Access.OPERATOR);
+    }
+
+    /** Throws {@link InvalidInputException} for any part of the request that the handler would ignore. */
+    void checkRequest(Exchange exchange) {
+        if (maxBodyBytes == 0 && exchange.getBody().length > 0) {
+            throw new InvalidInputException("body", "must be empty for " + method + " " + pattern);
+        }
+        if (exchange.getUri().indexOf('?') >= 0) {
+            new Query(exchange.getUri()).checkNames(queryParameters);
+        }
+    }
+}

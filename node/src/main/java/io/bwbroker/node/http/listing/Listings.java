@@ -1,0 +1,163 @@
+package io.bwbroker.node.http.listing;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.transport.ApiLimits;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.Json;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.raft.storage.StoreSnapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams long responses. A worker encodes one chunk, the state thread sends it, and the next chunk is encoded only
+ * when the socket has taken that one. Methods are called on the state thread.
+ */
+public final class Listings {
+    public static final String NDJSON = "application/x-ndjson";
+
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private record Chunk(byte[] data, boolean last) {}
+
+    private final ApiContext context;
+    private final ApiLimits limits;
+    private final Multiset<String> callers = HashMultiset.create();
+
+    public Listings(ApiContext context, ApiLimits limits) {
+        this.context = context;
+        this.limits = limits;
+    }
+
+    /** Answers {@code call} from a snapshot that is opened at once. {@code createSource} must not throw. */
+    public void streamSnapshot(Call call, CharSequence contentType, Function<History, ChunkSource> createSource) {
+        streamStore(call, contentType, snapshot -> createSource.apply(new History(snapshot)));
+    }
+
+    /** As {@link #streamSnapshot}, for a source that reads raw rows. */
+    public void streamStore(Call call, CharSequence contentType, Function<StoreSnapshot, ChunkSource> createSource) {
+        if (admitListing(call)) {
+            StoreSnapshot snapshot = context.store().openSnapshot();
+            new Listing(call, contentType, createSource.apply(snapshot), snapshot).start();
+        }
+    }
+
+    public void streamSource(Call call, CharSequence contentType, ChunkSource source) {
+        if (admitListing(call)) {
+            new Listing(call, contentType, source, null).start();
+        }
+    }
+
+    /** A customer's tokens count as one caller, and each operator token as its own. */
+    private static String getCaller(Call call) {
+        Credential credential = call.getCredential();
+        return credential.getCustomer().isEmpty() ? "operator/" + credential.getId() : credential.getCustomer();
+    }
+
+    /** A caller may hold as many slots as remain free, and always one, so no set of callers blocks another caller. */
+    private boolean admitListing(Call call) {
+        int openCount = callers.count(getCaller(call));
+        int freeCount = 2 * limits.maxListingCount() - callers.size();
+        if (openCount < Math.max(1, freeCount)) {
+            return true;
+        }
+        call.respond(Response.createProblem(429, "the caller already has " + openCount + " unfinished listings"));
+        return false;
+    }
+
+    private final class Listing {
+        private final Call call;
+        private final Exchange exchange;
+        private final CharSequence contentType;
+        private final ChunkSource source;
+        private final @Nullable StoreSnapshot snapshot;
+        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        private @Nullable JsonGenerator generator;
+        private CompletableFuture<Chunk> encoding = CompletableFuture.completedFuture(new Chunk(new byte[0], false));
+        private boolean streaming;
+
+        Listing(Call call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
+            this.call = call;
+            this.exchange = call.getExchange();
+            this.contentType = source.selectContentType(Objects.toString(exchange.getAccept(), ""), contentType);
+            this.source = source;
+            this.snapshot = snapshot;
+        }
+
+        void start() {
+            callers.add(getCaller(call));
+            requestChunk();
+            exchange.setCloseListener(this::close);
+        }
+
+        private void requestChunk() {
+            if (streaming && exchange.isClosed()) {
+                return;
+            }
+            if (TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) > limits.listingTimeoutMs()) {
+                call.respond(Response.createProblem(503, "the listing took over " + limits.listingTimeoutMs() + " ms"));
+                return;
+            }
+            encoding = CompletableFuture.supplyAsync(this::encodeChunk, context.worker());
+            call.await(encoding, this::sendChunk);
+        }
+
+        /** Runs on a worker thread. */
+        private Chunk encodeChunk() {
+            if (generator == null) {
+                generator = Json.createGenerator(buffer);
+            }
+            try {
+                boolean last = !source.writeChunk(generator, () -> buffer.size() >= CHUNK_BYTES);
+                generator.flush();
+                Chunk chunk = new Chunk(buffer.toByteArray(), last);
+                buffer.reset();
+                return chunk;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void sendChunk(Chunk chunk) {
+            if (chunk.last() && !streaming) {
+                call.respond(new Response(200, contentType, chunk.data()));
+                return;
+            }
+            if (!streaming) {
+                streaming = true;
+                call.beginStream(contentType);
+            }
+            if (chunk.last()) {
+                exchange.endStream(chunk.data());
+            } else if (chunk.data().length == 0) {
+                requestChunk();
+            } else {
+                exchange.writeChunk(chunk.data(), this::requestChunk);
+            }
+        }
+
+        /** The snapshot stays open until a worker that is reading it has finished. */
+        private void close() {
+            encoding.whenCompleteAsync(
+                    (_, _) -> {
+                        callers.remove(getCaller(call));
+                        if (snapshot != null) {
+                            snapshot.close();
+                        }
+                    },
+                    context.eventLoop());
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.bwbroker.node.http.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The connections that one event loop serves, and the limits that hold across them. Used on that loop. */
+public final class ConnectionSet {
+    /** What the connections need from the layer above. */
+    public interface Handler {
+        /** Receives a complete request and answers it, possibly later. Must not throw. */
+        void handleRequest(ClientExchange exchange);
+
+        /** Sees a request before its body. */
+        default void inspectHead(ClientExchange exchange) {}
+
+        /** Is called only for a body above {@link ApiLimits#MAX_BODY_BYTES}, which applies if the result is lower. */
+        int getMaxBodyBytes(Exchange exchange);
+
+        @Nullable
+        AsciiString getLeaderUrl();
+
+        void countResponse(int status);
+
+        void reportFatalError(Throwable error);
+    }
+
+    private final RetryDelay retryDelay = new RetryDelay();
+    private final EventLoop eventLoop;
+    private final ApiLimits limits;
+    private final Handler handler;
+    private final Set<Connection> connections = new HashSet<>();
+    private final TurnScheduler scheduler;
+    private final long maxBufferedBytes;
+    private final long tickMs;
+    private Consumer<Channel> removalListener = _ -> {};
+    private boolean ticking;
+    private boolean evictionScheduled;
+    private volatile long timeMs;
+    private long bufferedBytes;
+
+    public ConnectionSet(EventLoop eventLoop, ApiLimits limits, long maxBufferedBytes, Handler handler) {
+        this.eventLoop = eventLoop;
+        this.limits = limits;
+        this.handler = handler;
+        this.scheduler = new TurnScheduler(eventLoop);
+        this.maxBufferedBytes = maxBufferedBytes;
+        this.tickMs = limits.requestTimeoutMs() / 4;
+    }
+
+    public void close() {
+        List.copyOf(connections).forEach(Connection::close);
+    }
+
+    void add(Connection connection) {
+        connections.add(connection);
+        addBufferedBytes(connection.getBufferedBytes());
+        scheduleTick();
+    }
+
+    void remove(Connection connection) {
+        connections.remove(connection);
+        addBufferedBytes(-connection.getBufferedBytes());
+        removalListener.accept(connection.getChannel());
+    }
+
+    void setRemovalListener(Consumer<Channel> listener) {
+        removalListener = listener;
+    }
+
+    /** Returns false if no connection is idle. */
+    boolean closeLongestIdleConnection() {
+        Optional<Connection> idle =
+                connections.stream().filter(Connection::isIdle).max(Comparator.comparingLong(Connection::getIdleMs));
+        idle.ifPresent(Connection::close);
+        return idle.isPresent();
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    TurnScheduler getScheduler() {
+        return scheduler;
+    }
+
+    ApiLimits getLimits() {
+        return limits;
+    }
+
+    /** Returns a coarse time that counts ticks, so that a pause of this process times out no client. */
+    long getTimeMs() {
+        return timeMs;
+    }
+
+    Handler getHandler() {
+        return handler;
+    }
+
+    Response createRequestTimeout() {
+        return Response.createProblem(408, "the request was not complete after " + limits.requestTimeoutMs() + " ms");
+    }
+
+    void addBufferedBytes(long byteCount) {
+        bufferedBytes += byteCount;
+        if (bufferedBytes > maxBufferedBytes && !evictionScheduled) {
+            evictionScheduled = true;
+            eventLoop.execute(this::evictLargestConnections);
+        }
+    }
+
+    private void evictLargestConnections() {
+        while (bufferedBytes > maxBufferedBytes) {
+            Collections.max(connections, Comparator.comparingLong(Connection::getBufferedBytes))
+                    .abort();
+        }
+        evictionScheduled = false;
+    }
+
+    private void scheduleTick() {
+        if (!ticking && !connections.isEmpty()) {
+            ticking = true;
+            eventLoop.schedule(this::runTick, tickMs, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void runTick() {
+        ticking = false;
+        timeMs = getTimeMs() + tickMs;
+        scheduleTick();
+        for (Connection connection : List.copyOf(connections)) {
+            connection.enforceTimeouts();
+        }
+    }
+
+    /** Returns the seconds after which the client of a shed request should retry. */
+    int countShedRequest() {
+        return retryDelay.countShedRequest(getTimeMs());
+    }
+}

@@ -1,0 +1,232 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.http.Route.Access.OPERATOR;
+
+import com.google.protobuf.Message;
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.config.DescriptorSerials;
+import io.bwbroker.core.model.names.Tokens;
+import io.bwbroker.node.documents.ConfigDocuments;
+import io.bwbroker.node.documents.ConfigRequests;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.ProtoJson;
+import io.bwbroker.node.security.Pem;
+import io.bwbroker.node.security.TokenGenerator;
+import io.bwbroker.proto.AddLink;
+import io.bwbroker.proto.CaCertificates;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Credential;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.Terms;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The operator calls that read and change a domain's configuration. */
+public final class ConfigRoutes {
+    /** A change, and the response that follows once it is committed. */
+    private record Edit(ConfigChange.Builder change, Response response) {}
+
+    private final ApiContext context;
+    private CompletableFuture<Boolean> lastEditAnswered = CompletableFuture.completedFuture(true);
+
+    public ConfigRoutes(ApiContext context) {
+        this.context = context;
+    }
+
+    public void addTo(RouteTable routes) {
+        routes.add(createRoute("GET", "terms", call -> sendPart(call, ConfigRoutes::exportTerms)));
+        routes.add(createRoute("GET", "descriptor", call -> sendPart(call, this::exportDescriptor)));
+        routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::setCapacity));
+        routes.add(createEditRoute("PUT", "links/{id}", ConfigRoutes::addLink));
+        routes.add(createEditRoute("PUT", "sites/{id}", ConfigRoutes::addSite));
+        routes.add(createEditRoute("PUT", "terms", ConfigRoutes::setTerms));
+        routes.add(createEditRoute("PUT", "maintenance/{id}", ConfigRoutes::putWindow));
+        routes.add(createEditRoute("DELETE", "maintenance/{id}", ConfigRoutes::removeWindow)
+                .withoutRepetition());
+        routes.add(createEditRoute("POST", "tokens", ConfigRoutes::createToken).withoutRepetition());
+        routes.add(createEditRoute("DELETE", "tokens/{id}", ConfigRoutes::revokeToken)
+                .withoutRepetition());
+        routes.add(createEditRoute("PUT", "descriptors/{domain}", ConfigRoutes::putDescriptor)
+                .withMaxBodyBytes(Limits.MAX_CONFIG_BYTES));
+        routes.add(createEditRoute("PUT", "nodes/{id}", ConfigRoutes::setNodeAddress));
+        routes.add(createEditRoute("PUT", "ca-certificates", ConfigRoutes::setCaCertificates));
+    }
+
+    private static Route createRoute(String method, String name, Consumer<Call> handler) {
+        return new Route(method, "/v1/domain/" + name, OPERATOR, handler);
+    }
+
+    /** {@code prepareEdit} runs on a worker thread, since it may compile CEL, parse certificates or load classes. */
+    private Route createEditRoute(String method, String name, Function<Call, Edit> prepareEdit) {
+        return createRoute(
+                method,
+                name,
+                call -> runOnWorker(call, () -> prepareEdit.apply(call), edit -> enqueueEdit(call, edit)));
+    }
+
+    /** One change is in progress at a time, so a burst of them cannot keep signals and Raft from the state thread. */
+    private void enqueueEdit(Call call, Edit edit) {
+        CompletableFuture<Boolean> previous = lastEditAnswered;
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        lastEditAnswered = answered;
+        call.await(previous, _ -> commitEdit(call, edit, answered));
+    }
+
+    private void commitEdit(Call call, Edit edit, CompletableFuture<Boolean> answered) {
+        ConfigChange change = DescriptorSerials.assignSerial(
+                edit.change().build(), context.broker().getLocalView().getTimeMs());
+        call.<DomainConfig>callBroker(
+                callback -> context.broker()
+                        .changeConfig(
+                                call.getCredential().getId(), change, callback.andThen(_ -> answered.complete(true))),
+                _ -> call.respond(edit.response()));
+    }
+
+    private void sendPart(Call call, Function<DomainConfig, Message> getPart) {
+        call.read(
+                DomainView::getConfig,
+                config -> runOnWorker(call, () -> describeMessage(getPart.apply(config)), call::respond));
+    }
+
+    private <T> void runOnWorker(Call call, Supplier<T> work, Consumer<T> onSuccess) {
+        call.await(CompletableFuture.supplyAsync(work, context.worker()), onSuccess);
+    }
+
+    private DomainDescriptor exportDescriptor(DomainConfig config) {
+        return DescriptorSerials.exportDescriptor(context.config().domain(), config.getDirectory());
+    }
+
+    /** Stored terms may lack {@code pricing}. They are shown with the prices that they charge, which are 0. */
+    private static Terms exportTerms(DomainConfig config) {
+        return config.getTerms().toBuilder()
+                .setPricing(config.getTerms().getPricing())
+                .build();
+    }
+
+    private static Edit setCapacity(Call call) {
+        LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
+        return new Edit(
+                ConfigChange.newBuilder().setSetCapacity(capacity),
+                describeCapacity(capacity.getId(), capacity.getCapacityMbps()));
+    }
+
+    private static Edit addLink(Call call) {
+        AddLink addition = ConfigRequests.parseLink(call.getParameter(), call.getBody());
+        return new Edit(
+                ConfigChange.newBuilder().setAddLink(addition),
+                describeCapacity(addition.getLink().getId(), addition.getCapacityMbps()));
+    }
+
+    private static Edit addSite(Call call) {
+        LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
+        return new Edit(
+                ConfigChange.newBuilder().setAddSite(capacity),
+                describeCapacity(capacity.getId(), capacity.getCapacityMbps()));
+    }
+
+    /** Validation caches the compiled rules, so the broker's own validation does not stall the state thread. */
+    private static Edit setTerms(Call call) {
+        Terms terms = parseMessage(call, Terms.newBuilder()).build();
+        ConfigValidator.validateTerms(terms);
+        return new Edit(ConfigChange.newBuilder().setSetTerms(terms), describeMessage(terms));
+    }
+
+    private static Edit putWindow(Call call) {
+        MaintenanceWindow window = ConfigRequests.parseWindow(call.getParameter(), call.getBody());
+        return new Edit(
+                ConfigChange.newBuilder().setPutMaintenanceWindow(window),
+                Response.createJson(200, json -> ConfigDocuments.writeWindow(json, window)));
+    }
+
+    private static Edit removeWindow(Call call) {
+        String id = call.getParameter();
+        return new Edit(ConfigChange.newBuilder().setRemoveMaintenanceWindow(id), describeRemoval(id));
+    }
+
+    private static Edit createToken(Call call) {
+        String token = TokenGenerator.generateToken();
+        Credential credential = ConfigRequests.parseCredential(
+                        call.getBody(), UUID.randomUUID().toString())
+                .setTokenSha256(Tokens.hashToken(token))
+                .build();
+        return new Edit(ConfigChange.newBuilder().setAddCredential(credential), Response.createJson(201, json -> {
+            ConfigDocuments.writeCredential(json, credential);
+            json.writeStringField("token", token);
+        }));
+    }
+
+    private static Edit revokeToken(Call call) {
+        String id = call.getParameter();
+        return new Edit(ConfigChange.newBuilder().setRevokeCredential(id), describeRemoval(id));
+    }
+
+    private static Edit putDescriptor(Call call) {
+        DomainDescriptor descriptor =
+                parseMessage(call, DomainDescriptor.newBuilder()).build();
+        if (!descriptor.getId().equals(call.getParameter())) {
+            throw new InvalidInputException("id", "must equal the domain in the path, " + call.getParameter());
+        }
+        ConfigValidator.validateDescriptor(descriptor);
+        checkCertificates("ca_certificates", descriptor.getCaCertificatesList());
+        return new Edit(ConfigChange.newBuilder().setPutDescriptor(descriptor), describeMessage(descriptor));
+    }
+
+    private static Edit setNodeAddress(Call call) {
+        NodeAddress address = ConfigRequests.parseAddress(call.getParameter(), call.getBody());
+        return new Edit(ConfigChange.newBuilder().setSetNodeAddress(address), describeMessage(address));
+    }
+
+    private static Edit setCaCertificates(Call call) {
+        CaCertificates certificates =
+                parseMessage(call, CaCertificates.newBuilder()).build();
+        checkCertificates("certificates", certificates.getCertificatesList());
+        return new Edit(ConfigChange.newBuilder().setSetCaCertificates(certificates), describeMessage(certificates));
+    }
+
+    private static void checkCertificates(String field, List<String> certificates) {
+        for (int index = 0; index < certificates.size(); index++) {
+            try {
+                Pem.parseCertificates(certificates.get(index));
+            } catch (CertificateException e) {
+                throw new InvalidInputException(
+                        field + "[" + index + "]", "is not a PEM certificate: " + e.getMessage());
+            }
+        }
+    }
+
+    private static <B extends Message.Builder> B parseMessage(Call call, B builder) {
+        return ProtoJson.parse(new String(call.getBody(), StandardCharsets.UTF_8), builder);
+    }
+
+    private static Response describeMessage(Message message) {
+        return Response.createJson(200, ProtoJson.print(message).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static Response describeCapacity(String id, long capacityMbps) {
+        return Response.createJson(200, json -> {
+            json.writeStringField("id", id);
+            json.writeNumberField("capacity_mbps", capacityMbps);
+        });
+    }
+
+    private static Response describeRemoval(String id) {
+        return Response.createJson(200, json -> json.writeStringField("id", id));
+    }
+}

@@ -1,0 +1,216 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.http.Route.Access.OPERATOR;
+
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.node.backup.BackupWriter;
+import io.bwbroker.node.documents.ConfigDocuments;
+import io.bwbroker.node.documents.RecordDocuments;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.Query;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.listing.LineSource;
+import io.bwbroker.node.http.listing.Listings;
+import io.bwbroker.node.http.listing.RowCursor;
+import io.bwbroker.node.json.Json.FieldWriter;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.LedgerEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** The operator calls that return newline-delimited JSON. */
+public final class ListingRoutes {
+    private static final long DEFAULT_CALENDAR_SPAN_S = Duration.ofDays(1).toSeconds();
+    private static final int DEFAULT_STEP_COUNT = 96;
+    private static final int MAX_STEP_COUNT = 2_000;
+
+    private final ApiContext context;
+    private final Listings listings;
+
+    public ListingRoutes(ApiContext context, Listings listings) {
+        this.context = context;
+        this.listings = listings;
+    }
+
+    public void addTo(RouteTable routes) {
+        addRoute(
+                routes,
+                "links",
+                call -> listView(call, DomainView::listLinks, RecordDocuments::writeLinkLoad),
+                "limit");
+        addRoute(routes, "holds", this::listHolds, "link", "limit");
+        addRoute(routes, "allocations", this::listAllocations, "link", "limit");
+        addRoute(
+                routes,
+                "decisions",
+                call -> listSequence(call, History::scanDecisions, Decision::getSeq, RecordDocuments::writeDecision),
+                "after",
+                "limit");
+        addRoute(
+                routes,
+                "charges",
+                call -> listSequence(call, History::scanCharges, LedgerEntry::getSeq, RecordDocuments::writeCharge),
+                "after",
+                "limit");
+        addRoute(
+                routes,
+                "credits",
+                call -> listSequence(call, History::scanCredits, LedgerEntry::getSeq, RecordDocuments::writeCredit),
+                "after",
+                "limit");
+        addRoute(
+                routes,
+                "changes",
+                call -> listSequence(
+                        call, History::scanConfigChanges, ConfigChangeEntry::getSeq, ConfigDocuments::writeChange),
+                "after",
+                "limit");
+        addRoute(
+                routes,
+                "maintenance",
+                call -> listView(
+                        call, view -> view.getConfig().getMaintenanceWindowsList(), ConfigDocuments::writeWindow),
+                "limit");
+        addRoute(routes, "tokens", this::listTokens, "limit");
+        addRoute(routes, "links/{id}/calendar", this::listCalendar, "from", "to", "steps");
+        addRoute(routes, "neighbours", this::listNeighbours, "limit");
+        addRoute(routes, "backup", this::streamBackup);
+    }
+
+    private static void addRoute(RouteTable routes, String name, Consumer<Call> handler, String... queryParameters) {
+        routes.add(new Route("GET", "/v1/domain/" + name, OPERATOR, handler).withQueryParameters(queryParameters));
+    }
+
+    private void listHolds(Call call) {
+        long limit = parseLimit(call);
+        runWithLinkFilter(
+                call,
+                filter -> call.read(
+                        DomainView::listHolds,
+                        holds -> listings.streamSource(
+                                call,
+                                Listings.NDJSON,
+                                new LineSource<>(
+                                        RowCursor.ofList(holds),
+                                        hold -> filter.test(hold.allocation()),
+                                        RecordDocuments::writeHold,
+                                        limit))));
+    }
+
+    private void listAllocations(Call call) {
+        runWithLinkFilter(
+                call, filter -> listHistory(call, RowCursor::ofAllocations, filter, RecordDocuments::writeAllocation));
+    }
+
+    /** A link that the domain does not own is an error, since an empty listing would report it as unused. */
+    private static void runWithLinkFilter(Call call, Consumer<Predicate<Allocation>> listing) {
+        String linkId = call.parseQuery().getString("link");
+        if (linkId.isEmpty()) {
+            listing.accept(_ -> true);
+            return;
+        }
+        call.read(DomainView::getConfig, config -> {
+            if (config.getCapacitiesList().stream()
+                    .noneMatch(link -> link.getId().equals(linkId))) {
+                throw new InvalidInputException("link", "this domain owns no link " + linkId);
+            }
+            listing.accept(allocation -> allocation.getLinksList().contains(linkId));
+        });
+    }
+
+    private void listCalendar(Call call) {
+        String linkId = call.getParameter();
+        Query query = call.parseQuery();
+        long fromS = query.getTimeS("from", context.broker().getLocalView().getTimeMs() / 1_000);
+        long toS = query.getTimeS("to", fromS + DEFAULT_CALENDAR_SPAN_S);
+        int stepCount = (int) query.getInteger("steps", 1, MAX_STEP_COUNT, DEFAULT_STEP_COUNT);
+        if (toS <= fromS) {
+            throw new InvalidInputException("to", "must be after from");
+        }
+        call.read(
+                view -> Optional.ofNullable(view.listCalendarSteps(linkId, fromS, toS, stepCount)),
+                steps -> streamList(
+                        call,
+                        steps.orElseThrow(() -> new InvalidInputException(
+                                Reply.Kind.NOT_FOUND, "id", "this domain owns no link " + linkId)),
+                        RecordDocuments::writeCalendarStep,
+                        stepCount));
+    }
+
+    private void listTokens(Call call) {
+        String callerId = call.getCredential().getId();
+        listView(call, view -> view.getConfig().getCredentialsList(), (json, credential) -> {
+            ConfigDocuments.writeCredential(json, credential);
+            json.writeBooleanField("current", credential.getId().equals(callerId));
+        });
+    }
+
+    private void streamBackup(Call call) {
+        call.<Long>callBrokerInline(
+                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                nowMs -> listings.streamStore(
+                        call,
+                        Listings.NDJSON,
+                        snapshot -> new BackupWriter(snapshot, context.config().domain(), nowMs / 1_000)));
+    }
+
+    private void listNeighbours(Call call) {
+        this.<Map.Entry<String, Boolean>>listView(
+                call,
+                _ -> List.copyOf(new TreeMap<>(context.neighbours().getConnectionStates()).entrySet()),
+                (json, state) -> {
+                    json.writeStringField("domain", state.getKey());
+                    json.writeBooleanField("connected", state.getValue());
+                });
+    }
+
+    private <T> void listView(Call call, Function<DomainView, List<T>> query, FieldWriter<T> writer) {
+        long limit = parseLimit(call);
+        call.read(query, rows -> streamList(call, rows, writer, limit));
+    }
+
+    private <T> void streamList(Call call, List<T> rows, FieldWriter<T> writer, long limit) {
+        listings.streamSource(call, Listings.NDJSON, new LineSource<>(RowCursor.ofList(rows), writer, limit));
+    }
+
+    private <T> void listSequence(
+            Call call, RowCursor.SeqScan<T> scan, ToLongFunction<T> getSeq, FieldWriter<T> writer) {
+        long afterSeq = call.parseQuery().getInteger("after", Long.MIN_VALUE, Long.MAX_VALUE, 0);
+        listHistory(call, (history, _) -> RowCursor.ofSequence(history, scan, getSeq, afterSeq), _ -> true, writer);
+    }
+
+    /** {@code createCursor} receives the domain's time in seconds. */
+    private <T> void listHistory(
+            Call call,
+            BiFunction<History, Long, RowCursor<T>> createCursor,
+            Predicate<T> filter,
+            FieldWriter<T> writer) {
+        long limit = parseLimit(call);
+        call.<Long>callBrokerInline(
+                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                nowMs -> listings.streamSnapshot(
+                        call,
+                        Listings.NDJSON,
+                        history ->
+                                new LineSource<>(createCursor.apply(history, nowMs / 1_000), filter, writer, limit)));
+    }
+
+    private static long parseLimit(Call call) {
+        return call.parseQuery().getInteger("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,146 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.http.Route.Access.ANY_TOKEN;
+import static io.bwbroker.node.http.Route.Access.OPERATOR;
+import static io.bwbroker.node.http.Route.Access.PUBLIC;
+
+import com.google.common.io.Resources;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.config.NodeConfig.Member;
+import io.bwbroker.node.documents.ConfigDocuments;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiCounters;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.Field;
+import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.routes.metrics.Scrape;
+import io.bwbroker.proto.Directory;
+import io.bwbroker.raft.replica.Replica;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that describe the node, its API and the federation, and the transfer of leadership. */
+public final class NodeRoutes {
+    private record EncodedDirectory(Directory directory, CompletableFuture<Response> response) {}
+
+    private static final Field<String> TARGET = Field.ofString("target");
+
+    private final ApiContext context;
+    private final ApiCounters counters;
+    private @Nullable CompletableFuture<Response> metrics;
+    private @Nullable CompletableFuture<Response> openApiDocument;
+    private @Nullable EncodedDirectory encodedDirectory;
+
+    public NodeRoutes(ApiContext context, ApiCounters counters) {
+        this.context = context;
+        this.counters = counters;
+    }
+
+    public void addTo(RouteTable routes) {
+        routes.add(new Route("GET", "/v1/status", PUBLIC, this::getStatus));
+        routes.add(new Route("GET", "/metrics", PUBLIC, this::getMetrics));
+        routes.add(new Route("GET", "/v1/openapi.yaml", PUBLIC, this::getOpenApiDocument));
+        routes.add(new Route("GET", "/v1/directory", ANY_TOKEN, this::getDirectory));
+        routes.add(new Route("POST", "/v1/domain/leader-transfer", OPERATOR, this::transferLeadership)
+                .withoutRepetition());
+    }
+
+    private void getStatus(Call call) {
+        call.respond(describeStatus(200));
+    }
+
+    /** Concurrent calls share one scrape, which bounds the work of callers without a token. */
+    private void getMetrics(Call call) {
+        if (metrics == null || metrics.isDone()) {
+            metrics = CompletableFuture.supplyAsync(new Scrape(context, counters)::format, context.worker());
+        }
+        call.await(metrics, call::respond);
+    }
+
+    private void getOpenApiDocument(Call call) {
+        if (openApiDocument == null) {
+            openApiDocument = CompletableFuture.supplyAsync(NodeRoutes::readOpenApiDocument, context.worker());
+        }
+        call.await(openApiDocument, call::respond);
+    }
+
+    private void getDirectory(Call call) {
+        call.read(
+                view -> view.getConfig().getDirectory(),
+                directory -> call.await(encodeDirectory(directory), call::respond));
+    }
+
+    private CompletableFuture<Response> encodeDirectory(Directory directory) {
+        if (encodedDirectory == null || encodedDirectory.directory() != directory) {
+            encodedDirectory = new EncodedDirectory(
+                    directory,
+                    CompletableFuture.supplyAsync(
+                            () -> Response.createJson(200, json -> ConfigDocuments.writeDirectory(json, directory)),
+                            context.worker()));
+        }
+        return encodedDirectory.response();
+    }
+
+    private void transferLeadership(Call call) {
+        String target = call.getBody().length == 0
+                ? ""
+                : JsonBody.parse(call.getBody(), TARGET).getOrDefault(TARGET, "");
+        List<String> nodeIds =
+                context.config().members().stream().map(Member::id).toList();
+        int targetIndex = nodeIds.indexOf(target);
+        Replica replica = context.replica();
+        if (targetIndex < 0 && !target.isEmpty()) {
+            throw new InvalidInputException("target", "must be one of " + String.join(", ", nodeIds));
+        }
+        if (nodeIds.size() == 1) {
+            call.respond(Response.createProblem(409, "the domain has no other node"));
+        } else if (targetIndex >= 0 && !replica.canLead(targetIndex)) {
+            call.respond(
+                    Response.createProblem(409, "target", "node " + target + " is not connected or is recovering"));
+        } else {
+            call.respond(describeStatus(202));
+            // The response is flushed first: a follower abandons its forwarded calls when the leader changes.
+            context.eventLoop()
+                    .execute(
+                            targetIndex < 0
+                                    ? replica::transferLeadership
+                                    : () -> replica.transferLeadership(targetIndex));
+        }
+    }
+
+    private Response describeStatus(int httpStatus) {
+        NodeConfig config = context.config();
+        Replica.Status status = context.replica().getStatus();
+        return Response.createJson(httpStatus, json -> {
+            json.writeStringField("node", config.node());
+            json.writeStringField("domain", config.domain());
+            json.writeStringField("role", status.role().name().toLowerCase(Locale.ROOT));
+            json.writeStringField(
+                    "leader",
+                    status.leaderIndex() < 0
+                            ? null
+                            : config.members().get(status.leaderIndex()).id());
+            json.writeBooleanField("ready", status.ready());
+            json.writeNumberField("term", status.term());
+        });
+    }
+
+    private static Response readOpenApiDocument() {
+        try {
+            return new Response(
+                    200,
+                    "application/yaml",
+                    Resources.toByteArray(Resources.getResource(NodeRoutes.class, "/openapi.yaml")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

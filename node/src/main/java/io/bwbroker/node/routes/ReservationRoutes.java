@@ -1,0 +1,164 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.http.Route.Access.CUSTOMER;
+
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.node.documents.ReservationDocuments;
+import io.bwbroker.node.documents.ReservationRequests;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiCounters;
+import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.Route;
+import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.listing.Listings;
+import io.bwbroker.node.http.listing.ReservationPage;
+import io.bwbroker.node.http.listing.ReservationQuery;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The calls of customers. */
+public final class ReservationRoutes {
+    private static final String RESERVATION_PATTERN = "/v1/reservations/{request_id}";
+    private static final String GROUP_PATTERN = "/v1/groups/{group_id}";
+    private static final int MAX_GROUP_BODY_BYTES = 256 << 10;
+
+    private final BrokerService broker;
+    private final String domain;
+    private final ApiCounters counters;
+    private final Listings listings;
+
+    public ReservationRoutes(ApiContext context, ApiCounters counters, Listings listings) {
+        this.broker = context.broker();
+        this.domain = context.config().domain();
+        this.counters = counters;
+        this.listings = listings;
+    }
+
+    public void addTo(RouteTable routes) {
+        routes.add(new Route("PUT", RESERVATION_PATTERN, CUSTOMER, this::putReservation));
+        routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
+        routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
+        routes.add(new Route("POST", "/v1/quotes", CUSTOMER, this::createQuote));
+        routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
+                .withQueryParameters(
+                        "after", "limit", "outcome", "state", "source", "destination", "label", "from", "to"));
+        routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
+        routes.add(new Route("PUT", GROUP_PATTERN, CUSTOMER, this::putGroup).withMaxBodyBytes(MAX_GROUP_BODY_BYTES));
+        routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
+    }
+
+    private void putReservation(Call call) {
+        String requestId = call.getParameter();
+        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
+        call.<Reservation>callBroker(
+                callback -> broker.reserve(getCustomer(call), requestId, request, callback), reservation -> {
+                    counters.countSetup(reservation, call.getElapsedNanos());
+                    sendDocument(call, getStatus(ReservationDocuments.getOutcome(reservation)), reservation);
+                });
+    }
+
+    private void putGroup(Call call) {
+        String groupId = call.getParameter();
+        Map<String, ReservationRequest> requests = ReservationRequests.parseGroup(call.getBody());
+        call.<GroupStatus>callBroker(
+                callback -> broker.reserveGroup(getCustomer(call), groupId, requests, callback), group -> {
+                    group.getReservationsList().forEach(member -> counters.countSetup(member, call.getElapsedNanos()));
+                    sendGroup(call, getStatus(ReservationDocuments.getOutcome(group)), group);
+                });
+    }
+
+    private void getGroup(Call call) {
+        String groupId = call.getParameter();
+        call.<GroupStatus>callBroker(
+                callback -> broker.getGroup(getCustomer(call), groupId, callback),
+                group -> sendGroup(call, 200, group));
+    }
+
+    private void getRefund(Call call) {
+        String requestId = call.getParameter();
+        call.<Reservation>callBroker(
+                callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
+                reservation -> call.respond(
+                        Response.createJson(200, json -> ReservationDocuments.writeCredits(json, reservation))));
+    }
+
+    private void sendGroup(Call call, int status, GroupStatus group) {
+        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        call.respond(Response.createJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS)));
+    }
+
+    private static int getStatus(String outcome) {
+        return switch (outcome) {
+            case ReservationDocuments.CONFIRMED -> 201;
+            case ReservationDocuments.REFUSED -> 409;
+            default -> 202;
+        };
+    }
+
+    private void getReservation(Call call) {
+        fetchReservation(call, reservation -> sendDocument(call, 200, reservation));
+    }
+
+    private void releaseReservation(Call call) {
+        String requestId = call.getParameter();
+        call.<Reservation>callBroker(
+                callback -> broker.release(getCustomer(call), requestId, callback),
+                reservation -> sendDocument(
+                        call, reservation.getPhase() == Reservation.Phase.RELEASED ? 200 : 202, reservation),
+                failure -> {
+                    if (failure.kind() == Reply.Kind.CONFLICT) {
+                        fetchReservation(call, reservation -> resolveReleaseConflict(call, reservation, failure));
+                    } else {
+                        call.fail(failure);
+                    }
+                });
+    }
+
+    /** A reservation that was confirmed between the two broker calls can now be released. */
+    private void resolveReleaseConflict(Call call, Reservation reservation, Reply.Failure<?> conflict) {
+        if (ReservationDocuments.getOutcome(reservation).equals(ReservationDocuments.CONFIRMED)) {
+            call.retry(Response.createProblem(503, conflict.detail()));
+        } else {
+            sendDocument(call, 409, reservation);
+        }
+    }
+
+    private void createQuote(Call call) {
+        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
+        call.<Reservation>callBroker(
+                callback -> broker.quote(getCustomer(call), request, callback),
+                quote -> call.respond(Response.createJson(200, json -> ReservationDocuments.writeQuote(json, quote))));
+    }
+
+    private void listReservations(Call call) {
+        ReservationQuery query = ReservationQuery.parse(call.parseQuery());
+        String customer = getCustomer(call);
+        call.<Long>callBrokerInline(
+                callback -> broker.awaitReservationListing(customer, callback),
+                nowMs -> listings.streamSnapshot(
+                        call,
+                        HttpHeaderValues.APPLICATION_JSON,
+                        history -> new ReservationPage(history, domain, customer, query, nowMs / 1_000)));
+    }
+
+    private void fetchReservation(Call call, Consumer<Reservation> onFound) {
+        String requestId = call.getParameter();
+        call.callBroker(callback -> broker.getReservation(getCustomer(call), requestId, callback), onFound);
+    }
+
+    private void sendDocument(Call call, int status, Reservation reservation) {
+        long nowS = broker.getLocalView().getTimeMs() / 1_000;
+        call.respond(Response.createJson(
+                status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS)));
+    }
+
+    private static String getCustomer(Call call) {
+        return call.getCredential().getCustomer();
+    }
+}

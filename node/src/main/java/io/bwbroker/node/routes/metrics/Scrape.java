@@ -1,0 +1,167 @@
+package io.bwbroker.node.routes.metrics;
+
+import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.DomainView.HoldStatus;
+import io.bwbroker.node.documents.ReservationDocuments;
+import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiCounters;
+import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.StateHeader;
+import io.bwbroker.raft.replica.Replica;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+
+/** The metrics of a node at one instant. They need no token, so they hold no capacity, price or customer data. */
+public final class Scrape {
+    private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
+
+    private final NodeIdentity identity;
+    private final long[] responseCounts;
+    private final Map<Refusal.Reason, Long> refusalCounts;
+    private final long[] durationCounts;
+    private final long confirmedCount;
+    private final long pendingCount;
+    private final double durationSumS;
+    private final List<HoldStatus> holds;
+    private final int openReservationCount;
+    private final StateHeader recordCounts;
+    private final Replica.Status status;
+    private final Replica.Statistics statistics;
+    private final Map<String, Boolean> connectionStates;
+
+    /** Copies the values, on the state thread. */
+    public Scrape(ApiContext context, ApiCounters counters) {
+        identity = context.identity();
+        responseCounts = new long[counters.responseCountsByStatus.length()];
+        Arrays.setAll(responseCounts, counters.responseCountsByStatus::get);
+        refusalCounts = Map.copyOf(counters.refusalCounts);
+        durationCounts = counters.durationCounts.clone();
+        confirmedCount = counters.confirmedCount;
+        pendingCount = counters.pendingCount;
+        durationSumS = counters.durationSumS;
+        DomainView view = context.broker().getLocalView();
+        holds = view.listHolds();
+        openReservationCount = view.getOpenReservationCount();
+        recordCounts = view.getCounts();
+        status = context.replica().getStatus();
+        statistics = context.replica().getStatistics();
+        connectionStates = Map.copyOf(context.neighbours().getConnectionStates());
+    }
+
+    /** Runs on a worker thread, since it reads files and its first call loads the Prometheus client. */
+    public Response format() {
+        Exposition exposition = new Exposition();
+        addApiMetrics(exposition);
+        addBrokerMetrics(exposition);
+        addReplicaMetrics(exposition);
+        addCertificateMetrics(exposition);
+        try {
+            addProcessMetrics(exposition);
+            return exposition.toResponse();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addApiMetrics(Exposition exposition) {
+        Exposition.Family setups = exposition.addCounters("setups", "PUT calls answered as leader, retries included.");
+        setups.addSample(confirmedCount, "outcome", ReservationDocuments.CONFIRMED, "reason", "");
+        setups.addSample(pendingCount, "outcome", ReservationDocuments.PENDING, "reason", "");
+        for (Refusal.Reason reason : EnumSet.range(Refusal.Reason.CAPACITY, Refusal.Reason.TIMEOUT)) {
+            long count = refusalCounts.getOrDefault(reason, 0L);
+            setups.addSample(
+                    count,
+                    "outcome",
+                    ReservationDocuments.REFUSED,
+                    "reason",
+                    ReservationDocuments.getReasonName(reason));
+        }
+        exposition.addHistogram(
+                "setup_duration_seconds",
+                "Time from a complete PUT to its answer on the leader.",
+                ApiCounters.DURATION_BOUNDS_S,
+                durationCounts,
+                durationSumS);
+        Exposition.Family responses = exposition.addCounters("http_responses", "Responses of this node.");
+        for (int code = 0; code < responseCounts.length; code++) {
+            if (responseCounts[code] > 0) {
+                responses.addSample(responseCounts[code], "status", Integer.toString(code));
+            }
+        }
+    }
+
+    private void addBrokerMetrics(Exposition exposition) {
+        long oldestAgeMs = holds.stream().mapToLong(HoldStatus::ageMs).max().orElse(0);
+        exposition.addGauges("holds", "Tentative holds.").addSample(holds.size());
+        exposition
+                .addGauges("oldest_hold_age_seconds", "Age of the oldest hold, or 0.")
+                .addSample(oldestAgeMs / 1e3);
+        exposition
+                .addGauges("open_reservations", "Undecided, committing or releasing reservations of this origin.")
+                .addSample(openReservationCount);
+        exposition
+                .addCounters("decisions", "Decision records of the domain.")
+                .addSample(recordCounts.getDecisionCount());
+        exposition.addCounters("charges", "Charge records of the domain.").addSample(recordCounts.getChargeCount());
+        exposition.addCounters("credits", "Credit records of the domain.").addSample(recordCounts.getCreditCount());
+        Exposition.Family sessions =
+                exposition.addGauges("neighbour_connected", "Whether the leader has a session with a neighbour.");
+        connectionStates.forEach((neighbour, connected) -> sessions.addFlag(connected, "neighbour", neighbour));
+    }
+
+    private void addReplicaMetrics(Exposition exposition) {
+        exposition.addGauges("is_leader", "Whether this node leads.").addFlag(status.role() == Replica.Role.LEADER);
+        exposition.addGauges("has_leader", "Whether this node knows a leader.").addFlag(status.leaderIndex() >= 0);
+        exposition
+                .addGauges("recovering", "Whether this node is recovering lost state.")
+                .addFlag(status.role() == Replica.Role.RECOVERING);
+        exposition.addGauges("term", "The Raft term.").addSample(status.term());
+        exposition
+                .addGauges("applied_offset", "The log offset that has been applied.")
+                .addSample(statistics.appliedOffset());
+        exposition.addGauges("log_end_offset", "The end of this node's log.").addSample(statistics.logEndOffset());
+        exposition
+                .addCounters("proposed_entries", "Log entries that this node has proposed.")
+                .addSample(statistics.proposedEntryCount());
+        exposition
+                .addCounters("leader_changes", "Changes of leader that this node has seen.")
+                .addSample(statistics.leaderChangeCount());
+    }
+
+    private void addCertificateMetrics(Exposition exposition) {
+        Exposition.Family expiries = exposition.addGauges(
+                "certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate or its CA expires.");
+        expiries.addSample(identity.getCertifiedKey().getExpiry().getEpochSecond(), "certificate", "node");
+        expiries.addSample(identity.getIssuerExpiry().getEpochSecond(), "certificate", "ca");
+    }
+
+    private static void addProcessMetrics(Exposition exposition) throws IOException {
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(duration -> exposition
+                        .addCounters("process_cpu_seconds", "User and system CPU time.")
+                        .addSample(duration.toNanos() / 1e9));
+        Runtime runtime = Runtime.getRuntime();
+        exposition
+                .addGauges("heap_used_bytes", "Used Java heap, garbage included.")
+                .addSample(runtime.totalMemory() - runtime.freeMemory());
+        if (Files.exists(PROCESS_STATUS)) {
+            for (String line : Files.readAllLines(PROCESS_STATUS)) {
+                if (line.startsWith("VmRSS:")) {
+                    exposition
+                            .addGauges("process_resident_bytes", "Resident memory, on Linux.")
+                            .addSample(1_024 * Long.parseLong(line.replaceAll("\\D", "")));
+                }
+            }
+        }
+    }
+}

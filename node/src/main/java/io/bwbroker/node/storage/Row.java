@@ -1,8 +1,0 @@
-package io.bwbroker.node.storage;
-
-/** A key and its serialized value. */
-record Row(byte[] key, byte[] value) {
-    int getSize() {
-        return key.length + value.length;
-    }
-}

@@ -1,0 +1,145 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.routes.TestDomain.BODY;
+import static io.bwbroker.node.routes.TestDomain.CUSTOMER_TOKEN;
+import static io.bwbroker.node.routes.TestDomain.OPERATOR_TOKEN;
+import static io.bwbroker.node.routes.TestDomain.waitUntil;
+import static java.net.http.HttpClient.Version.HTTP_2;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class Http2Test extends DomainFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void bulkCancellationEndsNeitherConnectionNorSetups(int nodeIndex) throws Exception {
+        int setupCount = 3_000;
+        startDomain(2);
+        domain.logStalled = true;
+        try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
+            List<Integer> streamIds = new ArrayList<>();
+            for (int index = 0; index < setupCount; index++) {
+                streamIds.add(socket.writeRequest("PUT", "/v1/reservations/r" + index, CUSTOMER_TOKEN, BODY));
+            }
+            for (int streamId : streamIds) {
+                socket.writeCancel(streamId);
+            }
+            socket.flush();
+            waitUntil(() -> domain.getOpenReservationCount(0) == setupCount);
+            domain.logStalled = false;
+            waitUntil(() -> domain.getOpenReservationCount(0) == 0);
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r0", CUSTOMER_TOKEN, "")))
+                    .isEqualTo(200);
+        }
+        assertThat(domain.createClient(0, HTTP_2, OPERATOR_TOKEN)
+                        .get("/v1/domain/charges")
+                        .expectLines())
+                .hasSize(setupCount);
+    }
+
+    @Test
+    void survivesDataOnCancelledStreams() throws Exception {
+        startDomain(1);
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            for (int index = 0; index < 1_000; index++) {
+                int streamId = socket.writeHeaders("PUT", "/v1/reservations/r", CUSTOMER_TOKEN);
+                socket.writeCancel(streamId);
+                socket.writeData(streamId, BODY, true);
+            }
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r", CUSTOMER_TOKEN, "")))
+                    .isEqualTo(404);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shedsCallsAboveLimitEvenIfCancelled(int nodeIndex) throws Exception {
+        maxCallCount = 10;
+        startDomain(2);
+        domain.logStalled = true;
+        try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
+            for (int index = 0; index < maxCallCount; index++) {
+                socket.writeCancel(socket.writeRequest("PUT", "/v1/reservations/r" + index, CUSTOMER_TOKEN, BODY));
+            }
+            socket.flush();
+            waitUntil(() -> domain.getOpenReservationCount(0) == maxCallCount);
+        }
+        ApiClient client = domain.createClient(nodeIndex, HTTP_2, CUSTOMER_TOKEN);
+        client.reserve("shed", BODY).expectJson(429);
+        client.get("/v1/status").expectJson(200);
+        domain.logStalled = false;
+        waitUntil(() -> client.get("/v1/reservations/shed").getStatus() == 404);
+    }
+
+    @Test
+    void rejectsUndeclaredOversizedBodyAndHeaders() throws Exception {
+        startDomain(1);
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            int streamId = socket.writeHeaders("PUT", "/v1/reservations/r", CUSTOMER_TOKEN);
+            assertThat(socket.readStatus(socket.writeRequest("HEAD", "/v1/status", "", "")))
+                    .isEqualTo(405);
+            for (int index = 0; index < 5; index++) {
+                socket.writeData(streamId, " ".repeat(16_000), false);
+            }
+            assertThat(socket.readStatus(streamId)).isEqualTo(413);
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/directory", "a".repeat(9_000), "")))
+                    .isEqualTo(431);
+        }
+    }
+
+    @Test
+    void timesOutIncompleteRequestAndIdleConnection() throws Exception {
+        requestTimeoutMs = 400;
+        idleTimeoutMs = 3_000;
+        startDomain(1);
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            int streamId = socket.writeHeaders("PUT", "/v1/reservations/r", CUSTOMER_TOKEN);
+            assertThat(socket.readStatus(streamId)).isEqualTo(408);
+            assertThat(socket.readStatus(streamId)).isEqualTo(Http2Socket.RESET);
+            assertThatThrownBy(() -> socket.readStatus(streamId + 2)).hasMessageStartingWith("GOAWAY");
+        }
+    }
+
+    @Test
+    void closesConnectionThatBuffersMost() throws Exception {
+        maxBufferedBytes = 1 << 20;
+        startDomain(1);
+        try (Http2Socket small = new Http2Socket(domain, 0);
+                Http2Socket large = new Http2Socket(domain, 0)) {
+            int streamId = small.writeHeaders("PUT", "/v1/reservations/r", CUSTOMER_TOKEN);
+            small.flush();
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 100; index++) {
+                            large.writeData(
+                                    large.writeHeaders("PUT", "/v1/reservations/r", ""), " ".repeat(16_000), false);
+                        }
+                        large.readStatus(1);
+                    })
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(SocketTimeoutException.class);
+            small.writeData(streamId, BODY, true);
+            assertThat(small.readStatus(streamId)).isEqualTo(201);
+        }
+    }
+
+    @Test
+    void sendsContinue() throws Exception {
+        startDomain(1);
+        ApiClient client = domain.createClient(0, HTTP_2, CUSTOMER_TOKEN);
+        HttpResponse<String> response = client.http()
+                .send(
+                        client.createRequest("PUT", "/v1/reservations/r", BODY)
+                                .expectContinue(true)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).isEqualTo(201);
+    }
+}

@@ -1,0 +1,59 @@
+package io.bwbroker.raft.log;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** The durations of a log's latest syncs. Thread-safe. */
+public final class SyncTimer {
+    /** A single sync counts as a slow disk only if it takes this long. */
+    private static final long HUNG_SYNC_MS = 3000;
+    /** After this time without a sync, the latest ones say nothing about the present. */
+    private static final long IDLE_MS = 500;
+
+    private final LongSupplier monotonicNanos;
+    private long latestMs;
+    private long secondLatestMs;
+    private long thirdLatestMs;
+    private long lastEventNanos;
+    private boolean syncing;
+
+    public SyncTimer(LongSupplier monotonicNanos) {
+        this.monotonicNanos = monotonicNanos;
+    }
+
+    public synchronized void beginSync() {
+        syncing = true;
+        lastEventNanos = monotonicNanos.getAsLong();
+    }
+
+    public synchronized void endSync() {
+        recordSync(getMsSinceLastEvent());
+    }
+
+    /** Records a sync that has just ended. */
+    public synchronized void recordSync(long durationMs) {
+        thirdLatestMs = secondLatestMs;
+        secondLatestMs = latestMs;
+        latestMs = durationMs;
+        syncing = false;
+        lastEventNanos = monotonicNanos.getAsLong();
+    }
+
+    /** Returns a duration that syncs currently take at least. One slow sync does not raise it. */
+    public synchronized int getLowerBoundMs() {
+        long elapsedMs = getMsSinceLastEvent();
+        if (syncing && elapsedMs >= HUNG_SYNC_MS) {
+            return (int) elapsedMs;
+        }
+        return syncing || elapsedMs < IDLE_MS ? (int) Math.min(latestMs, secondLatestMs) : 0;
+    }
+
+    /** Returns a duration that the latest syncs took at most. */
+    public synchronized int getUpperBoundMs() {
+        return (int) Math.max(latestMs, Math.max(secondLatestMs, thirdLatestMs));
+    }
+
+    private long getMsSinceLastEvent() {
+        return TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong() - lastEventNanos);
+    }
+}

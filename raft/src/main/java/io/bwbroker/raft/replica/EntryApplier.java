@@ -1,0 +1,141 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.storage.LogPosition;
+import io.bwbroker.raft.storage.ReplicaStore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.raft.Isolation;
+import org.apache.kafka.server.common.OffsetAndEpoch;
+
+/** Applies committed records to the state machine and the store. */
+final class EntryApplier {
+    /** One poll applies at most one read of this size, so that a long replay does not delay heartbeats. */
+    private static final int MAX_SLICE_BYTES = 64 << 10;
+
+    /** The log's bytes per batch and record, approximately. */
+    private static final int RECORD_OVERHEAD_BYTES = 70;
+
+    private record Proposal(long offset, int term, byte[] entry) {}
+
+    private final Queue<Proposal> proposals = new ArrayDeque<>();
+    private final DurableRaftLog log;
+    private final ReplicaStore store;
+    private final Runnable restorer;
+    private final Consumer<byte[]> entryConsumer;
+    private LogPosition position = LogPosition.START;
+    /** A committed position that the library may not know of. */
+    private LogPosition recordedCommit = LogPosition.START;
+
+    private long appliedBytes;
+
+    EntryApplier(ReplicaStorage storage, StateMachine stateMachine) {
+        this(storage, stateMachine::restore, stateMachine::applyEntry);
+    }
+
+    EntryApplier(ReplicaStorage storage, Runnable restorer, Consumer<byte[]> entryConsumer) {
+        this.log = storage.log();
+        this.store = storage.store();
+        this.restorer = restorer;
+        this.entryConsumer = entryConsumer;
+    }
+
+    /** Rebuilds the state machine from the store, and continues from the store's position. */
+    void restoreState() {
+        position = store.getAppliedPosition();
+        restorer.run();
+    }
+
+    LogPosition getPosition() {
+        return position;
+    }
+
+    /** Returns the latest position that has been applied or passed to {@link #recordCommit}. */
+    LogPosition getCommittedPosition() {
+        return recordedCommit.offset() > position.offset() ? recordedCommit : position;
+    }
+
+    /** Records that the log before {@code committed} is committed, if the local log ends in the same entry there. */
+    void recordCommit(LogPosition committed) {
+        OffsetAndEpoch termEnd = log.endOffsetForEpoch(committed.term());
+        if (committed.offset() > recordedCommit.offset()
+                && termEnd.epoch() == committed.term()
+                && termEnd.offset() >= committed.offset()) {
+            recordedCommit = committed;
+        }
+    }
+
+    /** Returns the size of the log that was applied since start-up. */
+    long getAppliedBytes() {
+        return appliedBytes;
+    }
+
+    /** Returns whether the log continues the store. If not, only a peer's store can close the gap. */
+    boolean isStoreComplete() {
+        return position.offset() >= log.startOffset();
+    }
+
+    /** Keeps the leader's next record, so that it is applied without a read of the log. */
+    void addProposal(int term, byte[] entry) {
+        proposals.add(new Proposal(log.endOffset().offset(), term, entry));
+    }
+
+    /** Call it when leadership is lost, because the log may then be truncated. */
+    void clearProposals() {
+        proposals.clear();
+    }
+
+    /** Applies one slice of the records below {@code highWatermark}, and returns whether more remain. */
+    boolean applySlice(long highWatermark) {
+        // The only voter of a group commits before its sync has finished.
+        long limitOffset = Math.min(highWatermark, log.getDurableEndOffset());
+        if (position.offset() >= limitOffset || !isStoreComplete()) {
+            return false;
+        }
+        Proposal proposal = proposals.peek();
+        if (proposal != null && proposal.offset == position.offset()) {
+            entryConsumer.accept(proposal.entry);
+            markApplied(
+                    new LogPosition(proposal.offset + 1, proposal.term), proposal.entry.length + RECORD_OVERHEAD_BYTES);
+        } else {
+            applyFromLog(limitOffset);
+        }
+        return position.offset() < limitOffset;
+    }
+
+    private void applyFromLog(long limitOffset) {
+        Records records = log.read(position.offset(), Isolation.UNCOMMITTED, MAX_SLICE_BYTES).records;
+        for (RecordBatch batch : records.batches()) {
+            if (batch.lastOffset() >= limitOffset) {
+                return;
+            }
+            if (batch.baseOffset() != position.offset()) {
+                throw new IllegalStateException(
+                        "batch has baseOffset=" + batch.baseOffset() + ", expected " + position.offset());
+            }
+            if (!batch.isControlBatch()) {
+                for (Record record : batch) {
+                    byte[] entry = EntrySerde.decodeEntry(record.value());
+                    if (entry != EntrySerde.BARRIER) {
+                        entryConsumer.accept(entry);
+                    }
+                }
+            }
+            markApplied(new LogPosition(batch.nextOffset(), batch.partitionLeaderEpoch()), batch.sizeInBytes());
+        }
+    }
+
+    private void markApplied(LogPosition newPosition, int byteCount) {
+        position = newPosition;
+        appliedBytes += byteCount;
+        store.markApplied(position);
+        while (!proposals.isEmpty() && proposals.element().offset < position.offset()) {
+            proposals.remove();
+        }
+    }
+}

@@ -1,0 +1,288 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.Request;
+import io.bwbroker.raft.replica.GroupMessage.Response;
+import java.util.Arrays;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.raft.Isolation;
+import org.apache.kafka.raft.QuorumState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each follower's fetch reaches the library and when it is answered. A fetch is both the acknowledgement
+ * of everything before its offset and the request for more.
+ *
+ * <p>Only as many followers as a majority needs are <em>eager</em> and receive each entry at once. The others are
+ * <em>lazy</em> and receive batches.
+ */
+final class FetchScheduler {
+    /** A member that gets no leader's address retries at once, so such an answer is delayed. */
+    private static final long NOT_LEADER_DELAY_MS = 50;
+    /** Added to a member index to get an ID outside the voter set, whose acknowledgements the library ignores. */
+    private static final int OBSERVER_ID_BASE = 100;
+
+    private static final class Follower {
+        final int index;
+
+        @Nullable
+        Request fetch;
+
+        long receiveTimeMs;
+        /** Whether the library has seen {@code fetch}. */
+        boolean submitted;
+
+        /** Whether the library has found in the current term that {@code fetch} continues the leader's log. */
+        boolean validated;
+        /** The end of the follower's log, if its last record is of the current term, or else 0. */
+        long matchOffset;
+
+        boolean voting;
+        boolean eager;
+        long lastResponseMs;
+        long logEndAtLastResponse;
+
+        Follower(int index) {
+            this.index = index;
+        }
+    }
+
+    private final ReplicaOptions options;
+    private final ReplicaClock clock;
+    private final DurableRaftLog log;
+    private final RaftEngine engine;
+    private final MemberLinks links;
+    private final TermHistory termHistory;
+    private final int eagerCount;
+    private final Follower[] followers;
+    private int term;
+    private long lastHighWatermark;
+    /** Since when a commit has been waiting, or 0. */
+    private long stallStartMs;
+
+    FetchScheduler(
+            ReplicaEnvironment environment,
+            ReplicaOptions options,
+            ReplicaClock clock,
+            DurableRaftLog log,
+            RaftEngine engine,
+            MemberLinks links,
+            TermHistory termHistory) {
+        this.termHistory = termHistory;
+        this.options = options;
+        this.clock = clock;
+        this.log = log;
+        this.engine = engine;
+        this.links = links;
+        eagerCount = environment.getMajorityCount() - 1;
+        followers = new Follower[environment.memberCount()];
+        Arrays.setAll(followers, Follower::new);
+    }
+
+    /** Holds {@code fetch}. Unless {@code voting}, it counts toward no majority. */
+    void addFetch(int memberIndex, Request fetch, boolean voting) {
+        resetIfTermChanged();
+        Follower follower = followers[memberIndex];
+        follower.fetch = fetch;
+        follower.receiveTimeMs = clock.getElapsedMs();
+        follower.submitted = false;
+        follower.validated = false;
+        follower.voting = voting;
+        follower.eager &= voting;
+        FetchRequestData.FetchPartition partition = getPartition(fetch);
+        follower.matchOffset = partition.lastFetchedEpoch() == term ? partition.fetchOffset() : 0;
+        ((FetchRequestData) fetch.data()).replicaState().setReplicaId(memberIndex + (voting ? 0 : OBSERVER_ID_BASE));
+    }
+
+    void handleDisconnect(int memberIndex) {
+        followers[memberIndex] = new Follower(memberIndex);
+    }
+
+    /** Passes to the library the acknowledgements that can raise the high watermark. */
+    void submitAcknowledgements() {
+        resetIfTermChanged();
+        for (Follower follower : followers) {
+            Request fetch = follower.fetch;
+            if (fetch != null
+                    && !follower.submitted
+                    && follower.voting
+                    && engine.getQuorum().isLeader()
+                    && follower.matchOffset > Math.max(0, engine.getHighWatermark())
+                    && !isAheadOfDurableLog(follower)) {
+                follower.submitted = true;
+                // The response is discarded: sendResponses builds one that includes the entries proposed meanwhile.
+                follower.validated = FetchMessages.isRecordsResponse(submitFetch(fetch));
+            }
+        }
+    }
+
+    /** Answers the fetches that are due, and returns the delay until the next one is. */
+    long sendResponses(boolean allEager) {
+        resetIfTermChanged();
+        long nowMs = clock.getElapsedMs();
+        long delayMs = engine.getQuorum().isLeader() ? selectEagerFollowers() : ReplicaClock.NO_DEADLINE_MS;
+        boolean heartbeatDue = false;
+        for (Follower follower : followers) {
+            heartbeatDue |= follower.fetch != null && nowMs >= follower.lastResponseMs + options.heartbeatIntervalMs();
+        }
+        // Heartbeats that are half due join one that is due, so that an idle leader wakes once for all followers.
+        long heartbeatIntervalMs = options.heartbeatIntervalMs() / (heartbeatDue ? 2 : 1);
+        for (Follower follower : followers) {
+            Request fetch = follower.fetch;
+            if (fetch == null) {
+                continue;
+            }
+            if (nowMs >= getResponseTimeMs(follower, fetch, allEager, heartbeatIntervalMs)) {
+                follower.fetch = null;
+                follower.lastResponseMs = nowMs;
+                follower.logEndAtLastResponse = log.endOffset().offset();
+                links.sendMessage(follower.index, new Response(fetch.correlationId(), createResponse(follower, fetch)));
+            } else {
+                long responseTimeMs = getResponseTimeMs(follower, fetch, allEager, options.heartbeatIntervalMs());
+                delayMs = Math.min(delayMs, responseTimeMs - nowMs);
+            }
+        }
+        return delayMs;
+    }
+
+    /** Returns whether a fetch waits for the local sync. */
+    boolean hasHeldAcknowledgement(long durableEndOffset) {
+        for (Follower follower : followers) {
+            if (follower.fetch != null && follower.matchOffset > durableEndOffset) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A validated fetch only needs its records. A heartbeat always passes the library, which tracks liveness. */
+    private FetchResponseData createResponse(Follower follower, Request fetch) {
+        QuorumState quorum = engine.getQuorum();
+        if (!follower.validated
+                || !quorum.isLeader()
+                || quorum.epoch() != term
+                || follower.matchOffset < log.startOffset()
+                || follower.matchOffset == log.endOffset().offset()) {
+            return submitFetch(fetch);
+        }
+        return FetchMessages.createRecordsResponse(
+                term,
+                quorum.leaderIdOrSentinel(),
+                engine.getHighWatermark(),
+                log.read(follower.matchOffset, Isolation.UNCOMMITTED, FetchMessages.MAX_FETCH_BYTES).records);
+    }
+
+    private long getResponseTimeMs(Follower follower, Request fetch, boolean allEager, long heartbeatIntervalMs) {
+        FetchRequestData.FetchPartition partition = getPartition(fetch);
+        if (partition.currentLeaderEpoch() < term) {
+            return 0;
+        }
+        if (partition.currentLeaderEpoch() > term || !engine.getQuorum().isLeader()) {
+            return follower.receiveTimeMs + NOT_LEADER_DELAY_MS;
+        }
+        if (isAheadOfDurableLog(follower)) {
+            return Long.MAX_VALUE;
+        }
+        if (follower.matchOffset == 0 || follower.matchOffset < follower.logEndAtLastResponse) {
+            return 0; // The follower is catching up.
+        }
+        boolean hasNews = follower.matchOffset < log.endOffset().offset()
+                || (options.reportHighWatermarkEagerly() && partition.highWatermark() < engine.getHighWatermark());
+        if (!hasNews) {
+            return follower.lastResponseMs + heartbeatIntervalMs;
+        }
+        return follower.eager || allEager ? 0 : follower.lastResponseMs + options.lazyReplicationIntervalMs();
+    }
+
+    /** The library counts the leader's log as durable, so such an acknowledgement would commit an entry too early. */
+    private boolean isAheadOfDurableLog(Follower follower) {
+        return follower.matchOffset > log.getDurableEndOffset();
+    }
+
+    /** Fills the eager set and replaces members that delay a commit. Returns the delay until the next replacement. */
+    private long selectEagerFollowers() {
+        int missingCount = eagerCount;
+        for (Follower follower : followers) {
+            missingCount -= follower.eager ? 1 : 0;
+        }
+        while (missingCount > 0 && promoteFollower()) {
+            missingCount--;
+        }
+
+        long nowMs = clock.getElapsedMs();
+        long highWatermark = engine.getHighWatermark();
+        if (highWatermark >= log.endOffset().offset()) {
+            stallStartMs = 0;
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        if (stallStartMs == 0 || highWatermark != lastHighWatermark) {
+            stallStartMs = nowMs;
+            lastHighWatermark = highWatermark;
+        }
+        if (nowMs >= stallStartMs + options.promotionDelayMs()) {
+            for (Follower follower : followers) {
+                if (follower.eager
+                        && follower.fetch == null
+                        && follower.matchOffset <= highWatermark
+                        && promoteFollower()) {
+                    follower.eager = false;
+                    stallStartMs = nowMs;
+                }
+            }
+        }
+        // If no follower could be promoted, the arrival of a fetch causes the next attempt.
+        long delayMs = stallStartMs + options.promotionDelayMs() - nowMs;
+        return delayMs > 0 ? delayMs : ReplicaClock.NO_DEADLINE_MS;
+    }
+
+    /** Makes the most up-to-date lazy follower with a waiting fetch eager. Returns whether there was one. */
+    private boolean promoteFollower() {
+        Follower best = null;
+        for (Follower follower : followers) {
+            if (!follower.eager
+                    && follower.voting
+                    && follower.fetch != null
+                    && (best == null || follower.matchOffset > best.matchOffset)) {
+                best = follower;
+            }
+        }
+        if (best != null) {
+            best.eager = true;
+        }
+        return best != null;
+    }
+
+    private void resetIfTermChanged() {
+        if (term != engine.getQuorum().epoch()) {
+            term = engine.getQuorum().epoch();
+            stallStartMs = 0;
+            for (Follower follower : followers) {
+                follower.eager = false;
+                follower.validated = false;
+                follower.matchOffset = 0;
+                follower.logEndAtLastResponse = 0;
+            }
+        }
+    }
+
+    private FetchResponseData submitFetch(Request fetch) {
+        FetchResponseData response = (FetchResponseData) engine.handleRequest(fetch.data());
+        if (response.responses().isEmpty()) {
+            return response;
+        }
+        FetchResponseData.PartitionData partition = FetchMessages.getPartition(response);
+        if (partition.errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()) {
+            // The library logs and swallows the failure, and the follower would retry forever.
+            throw new IllegalStateException(
+                    "the log cannot be read at offset=" + getPartition(fetch).fetchOffset());
+        }
+        termHistory.reportDivergence(getPartition(fetch), partition);
+        return response;
+    }
+
+    private static FetchRequestData.FetchPartition getPartition(Request fetch) {
+        return FetchMessages.getPartition((FetchRequestData) fetch.data());
+    }
+}

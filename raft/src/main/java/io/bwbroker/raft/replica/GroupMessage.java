@@ -1,0 +1,33 @@
+package io.bwbroker.raft.replica;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.raft.storage.LogPosition;
+import java.util.BitSet;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** The body of a message between members. {@link MessageCodec} encodes it. */
+sealed interface GroupMessage {
+    /** Carries only the header. */
+    record Heartbeat() implements GroupMessage {}
+
+    /** A request of the Raft library. */
+    record Request(int correlationId, ApiMessage data) implements GroupMessage {}
+
+    record Response(int correlationId, ApiMessage data) implements GroupMessage {}
+
+    /** Asks for the next chunk. A new {@code transferId} starts a copy of a store at {@code logStart} or later. */
+    record ChunkRequest(long transferId, int chunkIndex, LogPosition logStart) implements GroupMessage {}
+
+    record ChunkResponse(long transferId, LogPosition position, boolean last, ByteString data)
+            implements GroupMessage {}
+
+    /** Asks a follower to probe {@code neighbours}, and to measure its packet loss if {@code measuresLoss}. */
+    record HealthRequest(BitSet neighbours, boolean measuresLoss) implements GroupMessage {}
+
+    /** {@code lossCount} of the latest {@code messageCount} messages to the other followers were retransmitted. */
+    record HealthReport(BitSet reachableNeighbours, int syncMs, int messageCount, int lossCount)
+            implements GroupMessage {}
+
+    /** The sender cannot start or continue the transfer. */
+    record ChunkRefusal(long transferId) implements GroupMessage {}
+}

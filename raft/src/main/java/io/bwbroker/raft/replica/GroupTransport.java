@@ -1,0 +1,30 @@
+package io.bwbroker.raft.replica;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Authenticated connections between the nodes of one domain, which the transport opens and reopens by itself. A member
+ * is named by its index in the configuration. Within a connection, messages arrive in order and without gaps. All
+ * methods and callbacks run on the state thread, and no method calls the listener.
+ */
+public interface GroupTransport {
+    int MAX_MESSAGE_BYTES = 16 << 20;
+
+    interface Listener {
+        /** Precedes every message of a connection. Connections to one member never overlap. */
+        void onConnected(int memberIndex);
+
+        void onDisconnected(int memberIndex);
+
+        /** {@code message} is a heap buffer that the listener may keep. */
+        void onMessage(int memberIndex, ByteBuffer message);
+    }
+
+    void setListener(Listener listener);
+
+    /** Writes {@code message} to the socket at once, or drops it if the member is not connected. */
+    void send(int memberIndex, ByteBuffer message);
+
+    /** Closes a connection that the caller has found silent, so that a new one is opened. */
+    void reconnect(int memberIndex);
+}

@@ -1,0 +1,185 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.HealthReport;
+import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.apache.kafka.raft.QuorumState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the leader's own health. While the leader lacks a neighbour, syncs slowly or loses packets,
+ * it asks its followers for the same measurements, and hands over to one that stays clearly better. A fault that the
+ * followers share therefore moves nothing. See journal/leader-health.md.
+ */
+final class HealthMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+    private static final long CHECK_INTERVAL_MS = 100;
+    /** A new leader is still opening its sessions. */
+    private static final long START_DELAY_MS = 1000;
+
+    /** How long a follower must reach more neighbours than the leader. */
+    private static final long REACH_PERIOD_MS = 300;
+    /** How long a follower must have the better disk or network. */
+    private static final long SPEED_PERIOD_MS = 700;
+    /** A follower that does not report for this long is no longer better. */
+    private static final long REPORT_TIMEOUT_MS = 1000;
+
+    private static final int SLOW_SYNC_MS = 25;
+    /** A better follower syncs this many times faster. */
+    private static final int SYNC_FACTOR = 5;
+
+    private static final int LOSS_WINDOW_MESSAGE_COUNT = 200;
+    private static final double MIN_LOSS_RATE = 0.02;
+    /** A follower counts as better from this many probes on, and sends several times as many during the period. */
+    private static final int MIN_FOLLOWER_MESSAGE_COUNT = 100;
+
+    static final int MAX_FOLLOWER_LOSS_COUNT = 2;
+
+    /** A follower with this lag has stalled repeatedly, so it shares a starved machine, where timings say little. */
+    private static final int MAX_FOLLOWER_LAG_MS = 200;
+
+    /** {@code syncMs} and {@code lossRate} are 0 unless they are bad. */
+    private record Health(BitSet missingNeighbours, int syncMs, double lossRate) {
+        static final Health GOOD = new Health(new BitSet(), 0, 0);
+
+        boolean isGood() {
+            return missingNeighbours.isEmpty() && syncMs == 0 && lossRate == 0;
+        }
+    }
+
+    private static final class Follower {
+        long lastReportMs;
+        /** Whether it is better in what the leader lacks, so that all of its neighbours are worth probing. */
+        boolean promising;
+        /** Since when every report has been better, or 0. */
+        long betterSinceMs;
+    }
+
+    private final NetworkProbe probe;
+    private final QuorumState quorum;
+    private final ReplicaClock clock;
+    private final DurableRaftLog log;
+    private final MemberLinks links;
+    private final LeadershipTransfer transfer;
+    private final Follower[] followers;
+    /** The term that the following fields describe. */
+    private int term = -1;
+
+    private Health health = Health.GOOD;
+    private final LossMeter lossMeter;
+    private long nextCheckMs;
+
+    HealthMonitor(
+            ReplicaEnvironment environment,
+            ReplicaClock clock,
+            DurableRaftLog log,
+            QuorumState quorum,
+            MemberLinks links,
+            LeadershipTransfer transfer) {
+        this.quorum = quorum;
+        this.probe = environment.networkProbe();
+        this.clock = clock;
+        this.log = log;
+        this.links = links;
+        this.transfer = transfer;
+        lossMeter = new LossMeter(environment, clock, links, LOSS_WINDOW_MESSAGE_COUNT);
+        followers = new Follower[environment.memberCount()];
+        Arrays.setAll(followers, _ -> new Follower());
+    }
+
+    /** Returns the delay until more work is due. A healthy leader checks only when something else wakes it. */
+    long poll() {
+        if (!quorum.isLeader() || followers.length == 1) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long nowMs = clock.getElapsedMs();
+        if (term != quorum.epoch()) {
+            term = quorum.epoch();
+            health = Health.GOOD;
+            lossMeter.reset();
+            nextCheckMs = nowMs + START_DELAY_MS;
+        }
+        if (nowMs >= nextCheckMs) {
+            nextCheckMs = nowMs + CHECK_INTERVAL_MS;
+            health = measureHealth();
+            for (int index = 0; index < followers.length; index++) {
+                Follower follower = followers[index];
+                if (health.isGood() || nowMs - follower.lastReportMs > REPORT_TIMEOUT_MS) {
+                    follower.promising = false;
+                    follower.betterSinceMs = 0;
+                }
+                if (!health.isGood()) {
+                    links.sendMessage(index, new HealthRequest(selectNeighbours(follower), health.lossRate > 0));
+                }
+            }
+        }
+        return health.isGood() ? ReplicaClock.NO_DEADLINE_MS : nextCheckMs - nowMs;
+    }
+
+    void handleReport(int senderIndex, MessageHeader header, HealthReport report) {
+        if (!quorum.isLeader() || term != quorum.epoch()) {
+            return;
+        }
+        Follower follower = followers[senderIndex];
+        long nowMs = clock.getElapsedMs();
+        follower.lastReportMs = nowMs;
+        boolean faster = header.lagMs() < MAX_FOLLOWER_LAG_MS && isFaster(report);
+        follower.promising = header.canSucceedLeader()
+                && (faster || report.reachableNeighbours().intersects(health.missingNeighbours));
+        int gainedNeighbourCount = report.reachableNeighbours().cardinality()
+                - (probe.getNeighbourCount() - health.missingNeighbours.cardinality());
+        if (!follower.promising || gainedNeighbourCount < (faster ? 0 : 1)) {
+            follower.betterSinceMs = 0;
+            return;
+        }
+        if (follower.betterSinceMs == 0) {
+            follower.betterSinceMs = nowMs;
+        }
+        long periodMs = faster ? SPEED_PERIOD_MS : clock.toElapsedDelayMs(REACH_PERIOD_MS);
+        if (nowMs - follower.betterSinceMs >= periodMs && !transfer.isInProgress()) {
+            LOGGER.warn("Handing leadership to member {}: this node has {}, that one {}", senderIndex, health, report);
+            follower.betterSinceMs = 0;
+            transfer.begin(senderIndex);
+        }
+    }
+
+    private Health measureHealth() {
+        BitSet missingNeighbours = probe.findReachableNeighbours();
+        missingNeighbours.flip(0, probe.getNeighbourCount());
+        int syncMs = log.getSyncTimer().getLowerBoundMs();
+        return new Health(missingNeighbours, syncMs >= SLOW_SYNC_MS ? syncMs : 0, measureLossRate());
+    }
+
+    /** Loss on one connection may be the follower's, and one loss on each may have been a short partition. */
+    private double measureLossRate() {
+        lossMeter.takeSample(-1);
+        double lossRate = (double) lossMeter.getLossCount() / Math.max(1, lossMeter.getMessageCount());
+        boolean beginning = lossRate >= MIN_LOSS_RATE && lossMeter.countLossyConnections(2) >= 2;
+        // The window is short, so its rate varies widely while the loss lasts.
+        boolean continuing = health.lossRate > 0 && lossMeter.countLossyConnections(1) >= 2;
+        return beginning || continuing ? lossRate : 0;
+    }
+
+    private BitSet selectNeighbours(Follower follower) {
+        if (!follower.promising) {
+            return health.missingNeighbours;
+        }
+        BitSet allNeighbours = new BitSet();
+        allNeighbours.set(0, probe.getNeighbourCount());
+        return allNeighbours;
+    }
+
+    /** A follower with a slow disk never counts as better for its network, so no two members can be better in turn. */
+    private boolean isFaster(HealthReport report) {
+        if (health.syncMs > 0 && report.syncMs() * SYNC_FACTOR <= health.syncMs) {
+            return true;
+        }
+        return health.lossRate > 0
+                && report.messageCount() >= MIN_FOLLOWER_MESSAGE_COUNT
+                && report.lossCount() <= MAX_FOLLOWER_LOSS_COUNT
+                && report.syncMs() < Math.max(SLOW_SYNC_MS, 2 * health.syncMs);
+    }
+}

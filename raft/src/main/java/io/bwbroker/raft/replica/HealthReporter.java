@@ -1,0 +1,100 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.HealthReport;
+import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
+import java.util.BitSet;
+import org.apache.kafka.raft.QuorumState;
+
+/** The follower's side of {@link HealthMonitor}. It measures only what its leader asks for, and only while it asks. */
+final class HealthReporter {
+    /** The size of a packet loss measurement. */
+    private static final int PROBE_MESSAGE_COUNT = 2000;
+
+    private static final long PROBE_INTERVAL_MS = 1;
+
+    private static final long REQUEST_TIMEOUT_MS = 1000;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaClock clock;
+    private final DurableRaftLog log;
+    private final QuorumState quorum;
+    private final MemberLinks links;
+    private final LossMeter lossMeter;
+
+    /** The leader that is asking, or -1. */
+    private int leaderIndex = -1;
+
+    private long deadlineMs;
+    private boolean sendingProbes;
+    private long nextProbeMs;
+
+    HealthReporter(
+            ReplicaEnvironment environment,
+            ReplicaClock clock,
+            DurableRaftLog log,
+            QuorumState quorum,
+            MemberLinks links) {
+        this.environment = environment;
+        this.clock = clock;
+        this.log = log;
+        this.quorum = quorum;
+        this.links = links;
+        lossMeter = new LossMeter(environment, clock, links, PROBE_MESSAGE_COUNT);
+    }
+
+    void handleRequest(int senderIndex, HealthRequest request) {
+        if (senderIndex != quorum.leaderIdOrSentinel()) {
+            return;
+        }
+        if (leaderIndex != senderIndex) {
+            leaderIndex = senderIndex;
+            lossMeter.reset();
+        }
+        deadlineMs = clock.getElapsedMs() + REQUEST_TIMEOUT_MS;
+        if (request.measuresLoss()) {
+            lossMeter.takeSample(leaderIndex);
+        }
+        int messageCount = lossMeter.getMessageCount();
+        int lossCount = lossMeter.getLossCount();
+        // A complete or failed measurement pauses until it has left the window of the meter.
+        sendingProbes = request.measuresLoss()
+                && messageCount < PROBE_MESSAGE_COUNT
+                && lossCount <= HealthMonitor.MAX_FOLLOWER_LOSS_COUNT;
+        NetworkProbe probe = environment.networkProbe();
+        probe.probeNeighbours(request.neighbours());
+        links.sendMessage(
+                senderIndex,
+                new HealthReport(
+                        probe.findReachableNeighbours(),
+                        log.getSyncTimer().getUpperBoundMs(),
+                        messageCount,
+                        lossCount));
+    }
+
+    /** Sends the messages of a loss measurement to the other followers. Returns the delay until more work is due. */
+    long poll() {
+        if (leaderIndex < 0) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long nowMs = clock.getElapsedMs();
+        if (nowMs >= deadlineMs || leaderIndex != quorum.leaderIdOrSentinel()) {
+            leaderIndex = -1;
+            environment.networkProbe().probeNeighbours(new BitSet());
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        if (!sendingProbes) {
+            return deadlineMs - nowMs;
+        }
+        if (nowMs >= nextProbeMs) {
+            nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+            for (int index = 0; index < environment.memberCount(); index++) {
+                if (index != leaderIndex) {
+                    links.sendMessage(index, new Heartbeat());
+                }
+            }
+        }
+        return nextProbeMs - nowMs;
+    }
+}

@@ -1,0 +1,270 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.storage.CorruptDataException;
+import io.bwbroker.raft.storage.LogPosition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that this member's disk is empty or older than it was, and remembers that until the member has recovered.
+ *
+ * <p>Every message carries the sender's record of every member's {@link Progress}. A member that finds a record of
+ * itself ahead of its disk has lost data. Because it checks a message's records before the message's content, it
+ * compares with a peer before it exchanges votes with that peer.
+ *
+ * <p>No peer need have such a record, so a member also checks its {@link DiskSeal} when it starts. Local evidence cannot
+ * tell an old copy from a moved directory, so it makes the disk only {@link DiskState#UNVERIFIED}.
+ */
+final class LostDiskGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LostDiskGuard.class);
+    private static final String GUARD_NAME = "guard";
+    /** The committed position, followed by the records. */
+    private static final String RECORDS_NAME = "records";
+    /** Only the records, in a directory that has no {@code RECORDS_NAME} yet. */
+    private static final String PROGRESS_NAME = "progress";
+
+    /** A finished write does not wake the state thread, so a write that is due after it checks at this interval. */
+    private static final long WRITE_CHECK_INTERVAL_MS = 10;
+
+    private final ReplicaEnvironment environment;
+    private final ReplicaOptions options;
+    private final ReplicaClock clock;
+    private final VersionedMetadata metadata;
+    private final ElectionStore electionStore;
+    private final DiskSeal seal;
+    private final EntryApplier applier;
+    private final Progress[] records;
+    private final List<Progress> recordList;
+    private DiskState state = DiskState.COMPLETE;
+    private DiskSeal.Content sealed = new DiskSeal.Content(Progress.INITIAL, LogPosition.START);
+    /** The offset after a new entry that a majority committed without this member, or 0 if none is known. */
+    private long recoveryOffset;
+
+    private boolean recordsChanged;
+    private long lastWriteMs;
+    private @Nullable CompletableFuture<?> pendingWrite;
+
+    LostDiskGuard(
+            ReplicaEnvironment environment,
+            ReplicaOptions options,
+            ReplicaClock clock,
+            VersionedMetadata metadata,
+            ElectionStore electionStore,
+            DiskSeal seal,
+            EntryApplier applier) {
+        this.seal = seal;
+        this.applier = applier;
+        this.environment = environment;
+        this.options = options;
+        this.clock = clock;
+        this.metadata = metadata;
+        this.electionStore = electionStore;
+        records = new Progress[environment.memberCount()];
+        recordList = Arrays.asList(records);
+        Arrays.fill(records, Progress.INITIAL);
+
+        ByteBuffer guardState = metadata.readValue(GUARD_NAME);
+        if (guardState == null) {
+            beginRecovery("the data directory is empty");
+        } else {
+            state = DiskState.fromCode(guardState.get());
+            records[environment.localIndex()] = Progress.readFrom(guardState);
+        }
+        checkSeal();
+        ByteBuffer storedRecords = metadata.readValue(RECORDS_NAME);
+        if (storedRecords == null) {
+            storedRecords = metadata.readValue(PROGRESS_NAME);
+        } else {
+            applier.recordCommit(new LogPosition(storedRecords.getLong(), storedRecords.getInt()));
+        }
+        if (storedRecords != null) {
+            List<Progress> stored = new ArrayList<>();
+            while (storedRecords.hasRemaining()) {
+                stored.add(Progress.readFrom(storedRecords));
+            }
+            if (stored.size() != records.length) {
+                throw new IllegalStateException("the data directory belongs to a group with memberCount="
+                        + stored.size() + ", but the configuration has memberCount=" + records.length);
+            }
+            mergeRecords(environment.localIndex(), stored);
+        }
+    }
+
+    private void checkSeal() {
+        String evidence = seal.getCopyEvidence();
+        DiskSeal.Content content = seal.readContent();
+        if (content != null) {
+            applier.recordCommit(content.committed());
+            if (updateLocalRecord().isBehind(content.progress())) {
+                evidence = "the disk holds " + updateLocalRecord() + ", but the seal recorded " + content.progress();
+            }
+        }
+        // In a smaller group every election is unanimous anyway.
+        if (evidence != null && state == DiskState.COMPLETE && excludesRecoveringMembers()) {
+            LOGGER.warn("Waiting for a leader or for all members, because the data may be an old copy: {}", evidence);
+            state = DiskState.UNVERIFIED;
+            saveGuardState();
+        }
+        seal.renew();
+    }
+
+    /** Marks the disk of a member of a new group as complete. */
+    static void initializeMetadata(VersionedMetadata metadata) {
+        writeGuardState(metadata, DiskState.COMPLETE, Progress.INITIAL);
+    }
+
+    /** Returns whether the disk was initialized and is not known to have lost data. */
+    static boolean isDiskComplete(VersionedMetadata metadata) {
+        ByteBuffer guardState = metadata.readValue(GUARD_NAME);
+        return guardState != null && DiskState.fromCode(guardState.get()) != DiskState.LOST;
+    }
+
+    DiskState getState() {
+        return state;
+    }
+
+    boolean isRecovering() {
+        return state != DiskState.COMPLETE;
+    }
+
+    /**
+     * Returns whether a member that lost its disk is excluded from elections and commits. In a group of two it need not
+     * be: the other member holds every committed entry, and votes only for a log that is as complete as its own.
+     */
+    boolean excludesRecoveringMembers() {
+        return records.length > 2;
+    }
+
+    boolean isExcluded() {
+        return state == DiskState.LOST && excludesRecoveringMembers();
+    }
+
+    Progress getRecord(int memberIndex) {
+        return records[memberIndex];
+    }
+
+    /** Returns a view of the records, with the local one up to date. Encode it at once. */
+    List<Progress> getRecords() {
+        updateSeal();
+        return recordList;
+    }
+
+    /** Adopts the records that {@code senderIndex} holds, and begins recovery if they show a local loss. */
+    void mergeRecords(int senderIndex, List<Progress> senderRecords) {
+        Progress local = updateLocalRecord();
+        for (int index = 0; index < records.length; index++) {
+            raiseRecord(index, senderRecords.get(index));
+        }
+        Progress recorded = senderRecords.get(environment.localIndex());
+        if (local.isBehind(recorded)) {
+            beginRecovery("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
+        }
+    }
+
+    /**
+     * Stops this member from voting until it has recovered.
+     *
+     * @throws CorruptDataException if the group has no other member
+     */
+    void beginRecovery(String cause) {
+        if (records.length == 1) {
+            throw new CorruptDataException(
+                    "replicated state is lost, and a single-node domain has no peer to recover it from: " + cause);
+        }
+        LOGGER.warn("Recovering from a lost disk: {}", cause);
+        state = DiskState.LOST;
+        saveGuardState();
+    }
+
+    /** Makes the local record independent of the log. Call it before the log is truncated. */
+    void saveGuardState() {
+        writeGuardState(metadata, state, updateLocalRecord());
+    }
+
+    /** Accepts a {@link MessageHeader#recoveryOffset}, or the offset at which this member gained leadership. */
+    void offerRecoveryOffset(long offset) {
+        if (isRecovering() && recoveryOffset == 0) {
+            recoveryOffset = offset;
+        }
+    }
+
+    /** Ends recovery when it is complete, and persists changed records. Returns the delay until more work is due. */
+    long poll() {
+        long appliedOffset = applier.getPosition().offset();
+        if (isRecovering() && recoveryOffset > 0 && appliedOffset >= recoveryOffset) {
+            LOGGER.info("Recovered from diskState={} at offset={}", state, appliedOffset);
+            state = DiskState.COMPLETE;
+            recoveryOffset = 0;
+            saveGuardState();
+        }
+        if (pendingWrite != null && pendingWrite.isDone()) {
+            pendingWrite.join();
+            pendingWrite = null;
+        }
+        updateSeal();
+        if (!recordsChanged) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long delayMs = lastWriteMs + options.progressWriteIntervalMs() - clock.getElapsedMs();
+        if (delayMs > 0 || pendingWrite != null) {
+            return delayMs > 0 ? delayMs : WRITE_CHECK_INTERVAL_MS;
+        }
+        List<Progress> snapshot = List.of(records);
+        LogPosition committed = sealed.committed();
+        recordsChanged = false;
+        lastWriteMs = clock.getElapsedMs();
+        pendingWrite = CompletableFuture.runAsync(() -> writeRecords(committed, snapshot), environment.worker());
+        return ReplicaClock.NO_DEADLINE_MS;
+    }
+
+    /** Makes the next poll persist the records: with a member gone, this one may be the only witness. */
+    void expediteWrite() {
+        lastWriteMs = 0;
+    }
+
+    /** Persists the records on the calling thread. */
+    void flushRecords() {
+        writeRecords(applier.getCommittedPosition(), getRecords());
+    }
+
+    private void writeRecords(LogPosition committed, List<Progress> snapshot) {
+        metadata.writeValue(RECORDS_NAME, output -> {
+            output.putLong(committed.offset()).putInt(committed.term());
+            snapshot.forEach(progress -> progress.writeTo(output));
+        });
+    }
+
+    /** Precedes every message, so that the seal holds whatever this member has acknowledged. */
+    private void updateSeal() {
+        Progress progress = updateLocalRecord();
+        LogPosition committed = applier.getCommittedPosition();
+        boolean commitChanged = committed.offset() != sealed.committed().offset();
+        if (commitChanged || sealed.progress().isBehind(progress)) {
+            recordsChanged |= commitChanged;
+            sealed = new DiskSeal.Content(progress, committed);
+            seal.writeContent(sealed);
+        }
+    }
+
+    private Progress updateLocalRecord() {
+        raiseRecord(environment.localIndex(), electionStore.getDurableProgress());
+        return records[environment.localIndex()];
+    }
+
+    private void raiseRecord(int memberIndex, Progress progress) {
+        if (records[memberIndex].isBehind(progress)) {
+            records[memberIndex] = records[memberIndex].mergeWith(progress);
+            recordsChanged = true;
+        }
+    }
+
+    private static void writeGuardState(VersionedMetadata metadata, DiskState state, Progress minimumProgress) {
+        metadata.writeValue(GUARD_NAME, output -> minimumProgress.writeTo(output.put(state.getCode())));
+    }
+}

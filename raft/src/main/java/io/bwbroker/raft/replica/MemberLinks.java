@@ -1,0 +1,197 @@
+package io.bwbroker.raft.replica;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections to the other members: framing, heartbeats on unused connections, and detection of silent ones. */
+final class MemberLinks implements GroupTransport.Listener {
+    /** Receives the transport's events, in order, during {@link #dispatchEvents}. */
+    interface Handler {
+        MessageHeader createHeader(int receiverIndex);
+
+        void handleMessage(int senderIndex, MessageHeader header, GroupMessage message);
+
+        void handleDisconnect(int memberIndex);
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberLinks.class);
+    /** Keeps clocks and progress current between members that exchange no Raft messages. */
+    private static final long HEARTBEAT_INTERVAL_MS = 1000;
+
+    private static final class Link {
+        boolean connected;
+        long sentCount;
+        long lastSendMs;
+        long silenceDeadlineMs;
+        /** The last header received on the current connection. */
+        @Nullable
+        MessageHeader lastHeader;
+    }
+
+    /** A class instead of a capturing lambda, which C1 allocates through a call into the VM. */
+    private final class MessageEvent implements Runnable {
+        private final int memberIndex;
+        private final ByteBuffer message;
+
+        MessageEvent(int memberIndex, ByteBuffer message) {
+            this.memberIndex = memberIndex;
+            this.message = message;
+        }
+
+        @Override
+        public void run() {
+            receiveMessage(memberIndex, message);
+        }
+    }
+
+    private final GroupTransport transport;
+    private final ReplicaClock clock;
+    private final long responseTimeoutMs;
+    private final Link[] links;
+    private final Queue<Runnable> events = new ArrayDeque<>();
+
+    @SuppressWarnings("NullAway.Init")
+    private Handler handler;
+
+    MemberLinks(ReplicaEnvironment environment, ReplicaOptions options, ReplicaClock clock) {
+        this.transport = environment.transport();
+        this.clock = clock;
+        responseTimeoutMs = options.fetchTimeoutMs() * 3L / 2;
+        links = new Link[environment.memberCount()];
+        Arrays.setAll(links, index -> new Link());
+    }
+
+    /** Must precede every other call. The handler's components need this object first. */
+    void setHandler(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    @Override
+    public void onConnected(int memberIndex) {
+        events.add(() -> {
+            links[memberIndex].connected = true;
+            resetSilenceDeadline(links[memberIndex]);
+            sendMessage(memberIndex, new GroupMessage.Heartbeat());
+        });
+    }
+
+    @Override
+    public void onDisconnected(int memberIndex) {
+        events.add(() -> markDisconnected(memberIndex));
+    }
+
+    @Override
+    public void onMessage(int memberIndex, ByteBuffer message) {
+        events.add(new MessageEvent(memberIndex, message));
+    }
+
+    boolean hasEvents() {
+        return !events.isEmpty();
+    }
+
+    void dispatchEvents() {
+        for (Runnable event = events.poll(); event != null; event = events.poll()) {
+            event.run();
+        }
+    }
+
+    boolean isConnected(int memberIndex) {
+        return links[memberIndex].connected;
+    }
+
+    /** Returns how many messages were sent to the member since start-up. */
+    long getSentCount(int memberIndex) {
+        return links[memberIndex].sentCount;
+    }
+
+    @Nullable
+    MessageHeader getLastHeader(int memberIndex) {
+        return links[memberIndex].lastHeader;
+    }
+
+    /** Sends {@code message}, or drops it if the member is not connected. */
+    void sendMessage(int memberIndex, GroupMessage message) {
+        Link link = links[memberIndex];
+        if (link.connected) {
+            link.sentCount++;
+            link.lastSendMs = clock.getElapsedMs();
+            if (message instanceof GroupMessage.Request) {
+                link.silenceDeadlineMs = Math.min(link.silenceDeadlineMs, clock.milliseconds() + responseTimeoutMs);
+            }
+            transport.send(memberIndex, MessageCodec.encodeMessage(handler.createHeader(memberIndex), message));
+        }
+    }
+
+    void broadcastHeartbeat() {
+        for (int index = 0; index < links.length; index++) {
+            sendMessage(index, new GroupMessage.Heartbeat());
+        }
+    }
+
+    /** Sends due heartbeats and closes silent connections. Returns the delay until more work is due. */
+    long poll() {
+        long delayMs = ReplicaClock.NO_DEADLINE_MS;
+        for (int index = 0; index < links.length; index++) {
+            Link link = links[index];
+            if (!link.connected) {
+                continue;
+            }
+            if (clock.milliseconds() >= link.silenceDeadlineMs) {
+                LOGGER.info("Reconnecting to silent member {}", index);
+                reconnectMember(index);
+                delayMs = 0;
+                continue;
+            }
+            // A heartbeat that is nearly due shares this wake-up instead of causing one of its own.
+            if (clock.getElapsedMs() - link.lastSendMs >= HEARTBEAT_INTERVAL_MS * 4 / 5) {
+                sendMessage(index, new GroupMessage.Heartbeat());
+            }
+            delayMs = Math.min(delayMs, link.lastSendMs + HEARTBEAT_INTERVAL_MS - clock.getElapsedMs());
+            delayMs = Math.min(delayMs, clock.toElapsedDelayMs(link.silenceDeadlineMs - clock.milliseconds()));
+        }
+        return delayMs;
+    }
+
+    private void receiveMessage(int memberIndex, ByteBuffer input) {
+        Link link = links[memberIndex];
+        if (!link.connected) {
+            return;
+        }
+        MessageHeader header;
+        GroupMessage message;
+        try {
+            header = MessageHeader.readFrom(input, links.length);
+            message = MessageCodec.decodeMessage(input);
+        } catch (RuntimeException exception) {
+            LOGGER.warn("Reconnecting to member {} after a malformed message: {}", memberIndex, exception.toString());
+            reconnectMember(memberIndex);
+            return;
+        }
+        link.lastHeader = header;
+        resetSilenceDeadline(link);
+        handler.handleMessage(memberIndex, header, message);
+    }
+
+    private void resetSilenceDeadline(Link link) {
+        link.silenceDeadlineMs = clock.milliseconds() + 2 * HEARTBEAT_INTERVAL_MS + responseTimeoutMs;
+    }
+
+    private void reconnectMember(int memberIndex) {
+        transport.reconnect(memberIndex);
+        markDisconnected(memberIndex);
+    }
+
+    private void markDisconnected(int memberIndex) {
+        Link link = links[memberIndex];
+        if (link.connected) {
+            link.connected = false;
+            link.lastHeader = null;
+            handler.handleDisconnect(memberIndex);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.bwbroker.raft.replica;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
+import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
+import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.HealthReport;
+import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
+import io.bwbroker.raft.replica.GroupMessage.Request;
+import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.storage.LogPosition;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchSnapshotResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.UnalignedMemoryRecords;
+
+/**
+ * The wire format within a group: a {@link MessageHeader}, a type byte and the fields of a {@link GroupMessage}. A
+ * receiver ignores bytes after the fields that it knows, and extensions of a heartbeat that it does not know.
+ */
+final class MessageCodec {
+    private static final byte HEARTBEAT = 0;
+    private static final byte REQUEST = 1;
+    private static final byte RESPONSE = 2;
+    private static final byte CHUNK_REQUEST = 3;
+    private static final byte CHUNK_RESPONSE = 4;
+    private static final byte CHUNK_REFUSAL = 5;
+    private static final byte FETCH_REQUEST = 6;
+    private static final byte RECORDS_RESPONSE = 7;
+    private static final byte HEALTH_REQUEST_EXTENSION = 1;
+    private static final byte HEALTH_REPORT_EXTENSION = 2;
+    /** An upper bound of the type byte and the fixed-size fields of any message. */
+    private static final int MAX_FIXED_BYTES = 32;
+
+    private MessageCodec() {}
+
+    static ByteBuffer encodeMessage(MessageHeader header, GroupMessage message) {
+        // The two frequent messages precede the pattern switch, which is slow without the C2 compiler.
+        if (message instanceof Request request && request.data() instanceof FetchRequestData fetch) {
+            ByteBuffer output =
+                    header.encode(MAX_FIXED_BYTES).put(FETCH_REQUEST).putInt(request.correlationId());
+            return FetchMessages.writeRequest(fetch, output).flip();
+        }
+        if (message instanceof Response response && FetchMessages.isRecordsResponse(response.data())) {
+            int bodyBytes =
+                    MAX_FIXED_BYTES + FetchMessages.getRecords(response.data()).sizeInBytes();
+            ByteBuffer output = header.encode(bodyBytes).put(RECORDS_RESPONSE).putInt(response.correlationId());
+            return FetchMessages.writeRecordsResponse(response.data(), output).flip();
+        }
+        ByteBuffer output = switch (message) {
+            case Heartbeat heartbeat -> header.encode(MAX_FIXED_BYTES).put(HEARTBEAT);
+            case HealthRequest request ->
+                encodeExtension(header, HEALTH_REQUEST_EXTENSION, request.neighbours())
+                        .put((byte) (request.measuresLoss() ? 1 : 0));
+            case HealthReport report ->
+                encodeExtension(header, HEALTH_REPORT_EXTENSION, report.reachableNeighbours())
+                        .putInt(report.syncMs())
+                        .putInt(report.messageCount())
+                        .putInt(report.lossCount());
+            case Request request -> encodeRaftData(header, REQUEST, request.correlationId(), request.data());
+            case Response response -> encodeRaftData(header, RESPONSE, response.correlationId(), response.data());
+            case ChunkRequest request ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(CHUNK_REQUEST)
+                        .putLong(request.transferId())
+                        .putInt(request.chunkIndex())
+                        .putLong(request.logStart().offset())
+                        .putInt(request.logStart().term());
+            case ChunkResponse response ->
+                header.encode(MAX_FIXED_BYTES + response.data().size())
+                        .put(CHUNK_RESPONSE)
+                        .putLong(response.transferId())
+                        .putLong(response.position().offset())
+                        .putInt(response.position().term())
+                        .put((byte) (response.last() ? 1 : 0))
+                        .put(response.data().asReadOnlyByteBuffer());
+            case ChunkRefusal refusal ->
+                header.encode(MAX_FIXED_BYTES).put(CHUNK_REFUSAL).putLong(refusal.transferId());
+        };
+        return output.flip();
+    }
+
+    /** Decodes what follows the header. The result may refer to {@code input}. */
+    static GroupMessage decodeMessage(ByteBuffer input) {
+        byte type = input.get();
+        return switch (type) {
+            case HEARTBEAT -> input.hasRemaining() ? decodeExtension(input) : new Heartbeat();
+            case REQUEST -> new Request(input.getInt(), decodeRaftData(input, true));
+            case RESPONSE -> new Response(input.getInt(), decodeRaftData(input, false));
+            case CHUNK_REQUEST ->
+                new ChunkRequest(
+                        input.getLong(),
+                        input.getInt(),
+                        new LogPosition(input.getLong(), input.hasRemaining() ? input.getInt() : 0));
+            case CHUNK_RESPONSE ->
+                new ChunkResponse(
+                        input.getLong(),
+                        new LogPosition(input.getLong(), input.getInt()),
+                        input.get() != 0,
+                        UnsafeByteOperations.unsafeWrap(input));
+            case CHUNK_REFUSAL -> new ChunkRefusal(input.getLong());
+            case FETCH_REQUEST -> new Request(input.getInt(), FetchMessages.readRequest(input));
+            case RECORDS_RESPONSE -> new Response(input.getInt(), FetchMessages.readRecordsResponse(input));
+            default -> throw new IllegalArgumentException("unknown message type=" + type);
+        };
+    }
+
+    private static ByteBuffer encodeExtension(MessageHeader header, byte extension, BitSet neighbours) {
+        byte[] bits = neighbours.toByteArray();
+        return header.encode(MAX_FIXED_BYTES + bits.length)
+                .put(HEARTBEAT)
+                .put(extension)
+                .putChar((char) bits.length)
+                .put(bits);
+    }
+
+    private static GroupMessage decodeExtension(ByteBuffer input) {
+        return switch (input.get()) {
+            case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
+            case HEALTH_REPORT_EXTENSION ->
+                new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
+            default -> new Heartbeat();
+        };
+    }
+
+    private static BitSet decodeBits(ByteBuffer input) {
+        byte[] bits = new byte[input.getChar()];
+        input.get(bits);
+        return BitSet.valueOf(bits);
+    }
+
+    private static ByteBuffer encodeRaftData(MessageHeader header, byte type, int correlationId, ApiMessage data) {
+        if (data instanceof FetchSnapshotResponseData response) {
+            convertSnapshotRecords(response);
+        }
+        short version = data.highestSupportedVersion();
+        ObjectSerializationCache cache = new ObjectSerializationCache();
+        ByteBuffer output = header.encode(MAX_FIXED_BYTES + data.size(cache, version));
+        output.put(type).putInt(correlationId).putShort(data.apiKey()).putShort(version);
+        data.write(new ByteBufferAccessor(output), cache, version);
+        return output;
+    }
+
+    /** Only {@link MemoryRecords} serialize, and an error response has no records at all (KAFKA-21908). */
+    private static void convertSnapshotRecords(FetchSnapshotResponseData response) {
+        for (var topic : response.topics()) {
+            for (var partition : topic.partitions()) {
+                if (partition.unalignedRecords() instanceof UnalignedMemoryRecords records) {
+                    partition.setUnalignedRecords(MemoryRecords.readableRecords(records.buffer()));
+                } else if (partition.unalignedRecords() == null) {
+                    partition.setUnalignedRecords(MemoryRecords.EMPTY);
+                }
+            }
+        }
+    }
+
+    private static ApiMessage decodeRaftData(ByteBuffer input, boolean request) {
+        ApiKeys apiKey = ApiKeys.forId(input.getShort());
+        ApiMessage data = switch (apiKey) {
+            case FETCH, FETCH_SNAPSHOT, VOTE, BEGIN_QUORUM_EPOCH, END_QUORUM_EPOCH ->
+                request ? apiKey.messageType.newRequest() : apiKey.messageType.newResponse();
+            default -> throw new IllegalArgumentException("unexpected apiKey=" + apiKey);
+        };
+        short version = input.getShort();
+        if (version != data.highestSupportedVersion()) {
+            throw new IllegalArgumentException(
+                    "apiKey=" + apiKey + " has version=" + version + ", expected " + data.highestSupportedVersion());
+        }
+        data.read(new ByteBufferAccessor(input), version);
+        return data;
+    }
+}

@@ -1,0 +1,159 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
+import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
+import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.HealthReport;
+import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import io.bwbroker.raft.replica.GroupMessage.Request;
+import io.bwbroker.raft.replica.GroupMessage.Response;
+import org.apache.kafka.common.message.EndQuorumEpochRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.VoteRequestData;
+import org.apache.kafka.common.message.VoteResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.raft.QuorumState;
+
+/** Checks each message's header, and then passes the message to the component that handles it. */
+record MessageRouter(
+        ReplicaEnvironment environment,
+        ReplicaClock clock,
+        MajorityClock majorityClock,
+        RaftEngine engine,
+        QuorumState quorum,
+        MemberLinks links,
+        LostDiskGuard guard,
+        ElectionCoordinator elections,
+        UnanimousElection unanimousElection,
+        LeadershipTransfer transfer,
+        DivergenceGuard divergence,
+        HealthMonitor healthMonitor,
+        HealthReporter healthReporter,
+        FetchScheduler fetches,
+        RecoveryBarriers barriers,
+        ApplyScheduler applyScheduler,
+        StoreExporter exporter,
+        StoreImporter importer)
+        implements MemberLinks.Handler {
+    @Override
+    public MessageHeader createHeader(int receiverIndex) {
+        return new MessageHeader(
+                quorum.epoch(),
+                quorum.leaderIdOrSentinel(),
+                quorum.isLeader(),
+                guard.getState(),
+                elections.isElectable(),
+                environment.wallClockMs().getAsLong(),
+                engine.getHighWatermark(),
+                barriers.getRecoveryOffset(receiverIndex),
+                clock.getLocalLagMs(),
+                guard.getRecords());
+    }
+
+    @Override
+    public void handleMessage(int senderIndex, MessageHeader header, GroupMessage message) {
+        boolean senderDiskLost = header.diskState() == DiskState.LOST
+                || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
+        guard.mergeRecords(senderIndex, header.records());
+        guard.offerRecoveryOffset(header.recoveryOffset());
+        majorityClock.recordTime(senderIndex, header.wallClockMs());
+        elections.handleHeader(senderIndex, header);
+        if (header.leading() || quorum.isLeader()) {
+            clock.recordPeerLag(header.lagMs());
+        }
+        // A pattern switch is slow without the C2 compiler.
+        if (message instanceof Request request) {
+            handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
+        } else if (message instanceof Response response) {
+            handleResponse(senderIndex, header, response);
+        } else if (message instanceof ChunkRequest request) {
+            exporter.handleRequest(senderIndex, request);
+        } else if (message instanceof ChunkResponse chunk) {
+            importer.handleChunk(senderIndex, chunk);
+        } else if (message instanceof ChunkRefusal refusal) {
+            importer.handleRefusal(senderIndex, refusal);
+        } else if (message instanceof HealthRequest request) {
+            healthReporter.handleRequest(senderIndex, request);
+        } else if (message instanceof HealthReport report) {
+            healthMonitor.handleReport(senderIndex, header, report);
+        }
+    }
+
+    @Override
+    public void handleDisconnect(int memberIndex) {
+        engine.getChannel().failRequest(memberIndex);
+        fetches.handleDisconnect(memberIndex);
+        elections.handleDisconnect(memberIndex);
+        unanimousElection.handleDisconnect(memberIndex);
+        transfer.handleDisconnect(memberIndex);
+        barriers.clearBarrier(memberIndex);
+        exporter.cancelExports(memberIndex);
+        importer.handleSourceFailure(memberIndex);
+        guard.expediteWrite();
+    }
+
+    private void handleRequest(int senderIndex, Request request, DiskState senderDiskState) {
+        if (request.data() instanceof FetchRequestData) {
+            fetches.addFetch(senderIndex, request, countsTowardMajority(senderIndex, senderDiskState));
+            if (senderDiskState != DiskState.COMPLETE) {
+                barriers.requireBarrier(senderIndex);
+            } else {
+                barriers.clearBarrier(senderIndex);
+            }
+        } else if (request.data() instanceof VoteRequestData) {
+            elections.handleVoteRequest(senderIndex, request, senderDiskState == DiskState.LOST);
+        } else {
+            if (request.data() instanceof EndQuorumEpochRequestData resignation) {
+                transfer.handleResignation(resignation);
+            }
+            links.sendMessage(senderIndex, new Response(request.correlationId(), engine.handleRequest(request.data())));
+        }
+    }
+
+    private boolean countsTowardMajority(int memberIndex, DiskState diskState) {
+        return diskState == DiskState.COMPLETE
+                || !guard.excludesRecoveringMembers()
+                || (diskState == DiskState.UNVERIFIED && unanimousElection.isUnanimousVoter(memberIndex));
+    }
+
+    private void handleResponse(int senderIndex, MessageHeader header, Response response) {
+        ApiMessage data = response.data();
+        if (data instanceof VoteResponseData && !elections.acceptsVoteResponse()) {
+            data = RequestChannel.createUnavailableResponse(data);
+        } else if (namesForgottenLeadership(header)
+                && data instanceof VoteResponseData vote
+                && quorum.isProspective()) {
+            // In a group of two, the pre-vote must still count: this member may be the only one that can win.
+            vote.topics().forEach(topic -> topic.partitions().getFirst().setLeaderId(-1));
+        } else if (namesForgottenLeadership(header)) {
+            data = RequestChannel.createUnavailableResponse(data);
+        } else if (data instanceof FetchResponseData fetchResponse && FetchMessages.causesTruncation(fetchResponse)) {
+            if (header.term() >= quorum.epoch() && divergence.permitsTruncation(header, fetchResponse)) {
+                guard.saveGuardState();
+            } else {
+                data = RequestChannel.createUnavailableResponse(data);
+            }
+        } else if (FetchMessages.isRecordsResponse(data)) {
+            if (header.term() == quorum.epoch()) {
+                divergence.recordAgreement();
+            }
+            applyScheduler.addReceivedBytes(FetchMessages.getRecords(data).sizeInBytes());
+        }
+        if (data instanceof VoteResponseData) {
+            unanimousElection.handleVoteResponse(
+                    senderIndex, header.diskState(), new Response(response.correlationId(), data));
+        } else {
+            engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
+        }
+        engine.runDueWork();
+    }
+
+    /** The library throws when it hears that it leads a term that its disk has lost. */
+    private boolean namesForgottenLeadership(MessageHeader header) {
+        int localIndex = environment.localIndex();
+        return header.leaderIndex() == localIndex
+                && (header.term() > quorum.epoch()
+                        || (header.term() == quorum.epoch() && quorum.leaderIdOrSentinel() != localIndex));
+    }
+}

@@ -1,0 +1,20 @@
+package io.bwbroker.raft.replica;
+
+import java.util.BitSet;
+
+/**
+ * Measures a member's network, so that a leader can compare itself with its followers. A neighbouring domain is named
+ * by its index in the sorted neighbour IDs. All methods run on the state thread.
+ */
+public interface NetworkProbe {
+    int getNeighbourCount();
+
+    /** Returns the neighbours whose leader this node reaches. A follower knows that only of those that it probes. */
+    BitSet findReachableNeighbours();
+
+    /** Makes a follower send one probe to each of {@code neighbours}, and stop connecting to the others. */
+    void probeNeighbours(BitSet neighbours);
+
+    /** Returns how many segments the current connection to a member has lost and retransmitted, or 0 if that is unknown. */
+    long getRetransmitCount(int memberIndex);
+}

@@ -1,0 +1,202 @@
+package io.bwbroker.raft.replica;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.feature.SupportedVersionRange;
+import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.MetricConfig;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.metrics.Sensor;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.raft.Endpoints;
+import org.apache.kafka.raft.ExpirationService;
+import org.apache.kafka.raft.KafkaRaftClient;
+import org.apache.kafka.raft.NetworkChannel;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.raft.QuorumState;
+import org.apache.kafka.raft.QuorumStateStore;
+import org.apache.kafka.raft.RaftLog;
+import org.apache.kafka.raft.RaftMessageQueue;
+import org.apache.kafka.server.common.serialization.RecordSerde;
+
+/**
+ * Constructs the library's client with a static voter set. This is the only class that uses reflection: the constructor
+ * that accepts a queue, a buffer pool and a {@link Random}, and the accessor of the quorum state, are package-private,
+ * and the scan for voter changes has no switch.
+ */
+final class RaftClientFactory {
+    private static final String CLUSTER_ID = "bwbroker";
+    private static final int RETRY_BACKOFF_MS = 50;
+    /** Bounds how long a follower that is not the preferred successor waits after the leader resigned. */
+    private static final int RESIGNATION_BACKOFF_MAX_MS = 80;
+
+    private static final List<String> SENSOR_NAMES =
+            List.of("commit-latency", "election-latency", "fetch-records", "append-records", "poll-idle-ratio");
+
+    /** Allocates a buffer per batch instead of retaining buffers of the 8 MiB maximum. The library grows it on demand. */
+    private static final class SmallBufferPool implements MemoryPool {
+        private static final int INITIAL_BUFFER_BYTES = 2048;
+
+        @Override
+        public ByteBuffer tryAllocate(int maxBatchBytes) {
+            return ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
+        }
+
+        @Override
+        public void release(ByteBuffer buffer) {}
+
+        @Override
+        public long size() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long availableMemory() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean isOutOfMemory() {
+            return false;
+        }
+    }
+
+    /** Fetches wait in {@link FetchScheduler}, so the library waits only for commits, which have no timeout. */
+    private static final class NoExpiration implements ExpirationService {
+        @Override
+        public <T> CompletableFuture<T> failAfter(long timeoutMs) {
+            return new CompletableFuture<>();
+        }
+    }
+
+    private RaftClientFactory() {}
+
+    @SuppressWarnings("unchecked")
+    static KafkaRaftClient<byte[]> createClient(
+            ReplicaEnvironment environment,
+            ReplicaOptions options,
+            Time time,
+            RaftLog log,
+            QuorumStateStore electionStore,
+            NetworkChannel channel,
+            RaftMessageQueue queue) {
+        Map<Integer, InetSocketAddress> voters = new TreeMap<>();
+        for (int index = 0; index < environment.memberCount(); index++) {
+            // The library requires addresses, but the transport routes by member index.
+            voters.put(index, InetSocketAddress.createUnresolved("member", index + 1));
+        }
+        KafkaRaftClient<byte[]> client;
+        try {
+            Constructor<?> constructor = KafkaRaftClient.class.getDeclaredConstructor(
+                    OptionalInt.class,
+                    Uuid.class,
+                    RecordSerde.class,
+                    NetworkChannel.class,
+                    RaftMessageQueue.class,
+                    RaftLog.class,
+                    MemoryPool.class,
+                    Time.class,
+                    ExpirationService.class,
+                    int.class,
+                    boolean.class,
+                    String.class,
+                    Collection.class,
+                    Endpoints.class,
+                    SupportedVersionRange.class,
+                    LogContext.class,
+                    Random.class,
+                    QuorumConfig.class);
+            constructor.setAccessible(true);
+            client = (KafkaRaftClient<byte[]>) constructor.newInstance(
+                    OptionalInt.of(environment.localIndex()),
+                    new Uuid(1, environment.localIndex()),
+                    new EntrySerde(),
+                    channel,
+                    queue,
+                    log,
+                    new SmallBufferPool(),
+                    time,
+                    new NoExpiration(),
+                    /* fetchMaxWaitMs */ 0,
+                    /* canBecomeVoter */ true,
+                    CLUSTER_ID,
+                    /* bootstrapServers */ List.of(),
+                    Endpoints.fromInetSocketAddresses(
+                            Map.of(channel.listenerName(), voters.get(environment.localIndex()))),
+                    new SupportedVersionRange((short) 0, (short) 0),
+                    new LogContext(),
+                    environment.random(),
+                    createConfig(options));
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("kafka-raft lacks the constructor of version 4.4.0", exception);
+        }
+        client.initialize(voters, electionStore, createDisabledMetrics(time), ignoredStaticVoters -> {});
+        disableVoterSetScan(client);
+        return client;
+    }
+
+    /**
+     * After every append the library reads, checksums and decodes the new batches again, only to find changes of the
+     * voter set. A static voter set has none, so the scan's position is moved past every offset.
+     */
+    private static void disableVoterSetScan(KafkaRaftClient<?> client) {
+        try {
+            Field scanner = KafkaRaftClient.class.getDeclaredField("partitionState");
+            scanner.setAccessible(true);
+            Field nextOffset = scanner.getType().getDeclaredField("nextOffset");
+            nextOffset.setAccessible(true);
+            nextOffset.setLong(scanner.get(client), Long.MAX_VALUE);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("kafka-raft lacks the partitionState.nextOffset field of version 4.4.0", exception);
+        }
+    }
+
+    static QuorumState getQuorumState(KafkaRaftClient<?> client) {
+        try {
+            Method accessor = KafkaRaftClient.class.getDeclaredMethod("quorum");
+            accessor.setAccessible(true);
+            return (QuorumState) accessor.invoke(client);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("kafka-raft lacks the quorum() method of version 4.4.0", exception);
+        }
+    }
+
+    private static QuorumConfig createConfig(ReplicaOptions options) {
+        Map<String, Integer> values = Map.of(
+                QuorumConfig.QUORUM_FETCH_TIMEOUT_MS_CONFIG,
+                options.fetchTimeoutMs(),
+                QuorumConfig.QUORUM_REQUEST_TIMEOUT_MS_CONFIG,
+                2 * options.fetchTimeoutMs(),
+                QuorumConfig.QUORUM_ELECTION_TIMEOUT_MS_CONFIG,
+                options.electionTimeoutMs(),
+                QuorumConfig.QUORUM_ELECTION_BACKOFF_MAX_MS_CONFIG,
+                RESIGNATION_BACKOFF_MAX_MS,
+                QuorumConfig.QUORUM_RETRY_BACKOFF_MS_CONFIG,
+                RETRY_BACKOFF_MS,
+                QuorumConfig.QUORUM_LINGER_MS_CONFIG,
+                0,
+                QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
+                FetchMessages.MAX_FETCH_BYTES);
+        return new QuorumConfig(new AbstractConfig(QuorumConfig.CONFIG_DEF, values, false));
+    }
+
+    /** The library reuses a sensor that exists, and a sensor at the debug level records nothing. */
+    private static Metrics createDisabledMetrics(Time time) {
+        Metrics metrics = new Metrics(new MetricConfig(), List.of(), time);
+        SENSOR_NAMES.forEach(name -> metrics.sensor(name, Sensor.RecordingLevel.DEBUG));
+        return metrics;
+    }
+}

@@ -1,0 +1,316 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.Request;
+import io.bwbroker.raft.storage.MetadataStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.EndQuorumEpochRequestData;
+import org.apache.kafka.common.message.VoteRequestData;
+import org.apache.kafka.raft.QuorumState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Replica} on Apache Kafka's Raft library. It has no thread and does no I/O of its own, and all of its work
+ * happens in {@link #poll}. After an exception from {@code poll} the node must stop.
+ */
+public final class RaftReplica implements Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
+    private final ReplicaEnvironment environment;
+    private final StateMachine stateMachine;
+    private final DurableRaftLog log;
+    private final ReplicaClock clock;
+    private final MajorityClock majorityClock;
+    private final LostDiskGuard guard;
+    private final RaftEngine engine;
+    private final QuorumState quorum;
+    private final MemberLinks links;
+    private final EntryApplier applier;
+    private final ApplyScheduler applyScheduler;
+    private final EntryProposer proposer;
+    private final FetchScheduler fetches;
+    private final ElectionCoordinator elections;
+    private final LeadershipTransfer transfer;
+    private final DivergenceGuard divergence;
+    private final HealthMonitor healthMonitor;
+    private final HealthReporter healthReporter;
+    private final LogCompactor compactor;
+    private final StoreExporter exporter;
+    private final StoreImporter importer;
+    private final List<Consumer<Status>> statusListeners = new ArrayList<>();
+    private Status status;
+    private int lastTermWithLeader = -1;
+    private long leaderChangeCount;
+
+    /** The state machine's urgency at the end of the last full poll. */
+    private StateMachine.Urgency lastUrgency = StateMachine.Urgency.NONE;
+
+    /** Whether the next poll may have work that no message, deadline or change of urgency announces. */
+    private boolean awaitingCompletion = true;
+
+    /**
+     * Restores {@code stateMachine} from the store and registers with the transport, which must not be connected yet.
+     *
+     * @throws CorruptDataException if the only member of a group has lost data
+     */
+    public RaftReplica(
+            ReplicaEnvironment environment, ReplicaStorage storage, StateMachine stateMachine, ReplicaOptions options) {
+        this.environment = environment;
+        this.stateMachine = stateMachine;
+        log = storage.log();
+        clock = new ReplicaClock(environment.monotonicNanos());
+        majorityClock = new MajorityClock(environment, clock);
+        VersionedMetadata metadata = new VersionedMetadata(storage.metadata());
+        ElectionStore electionStore = new ElectionStore(environment, metadata, log);
+        applier = new EntryApplier(storage, stateMachine);
+        guard = new LostDiskGuard(environment, options, clock, metadata, electionStore, storage.seal(), applier);
+        checkStoreAgainstLog(storage.store().getAppliedPosition().offset());
+
+        engine = new RaftEngine(environment, options, clock, log, electionStore);
+        quorum = engine.getQuorum();
+        links = new MemberLinks(environment, options, clock);
+        applyScheduler = new ApplyScheduler(options, clock, applier);
+        proposer = new EntryProposer(options, clock, log, engine, applier, stateMachine);
+        TermHistory termHistory = new TermHistory(metadata, log);
+        fetches = new FetchScheduler(environment, options, clock, log, engine, links, termHistory);
+        transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
+        divergence = new DivergenceGuard(metadata, log, applier);
+        healthMonitor = new HealthMonitor(environment, clock, log, quorum, links, transfer);
+        healthReporter = new HealthReporter(environment, clock, log, quorum, links);
+        elections = new ElectionCoordinator(
+                environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
+        RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
+        compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
+        exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
+        importer = new StoreImporter(environment, clock, storage, applier, engine, links);
+
+        links.setHandler(new MessageRouter(
+                environment,
+                clock,
+                majorityClock,
+                engine,
+                quorum,
+                links,
+                guard,
+                elections,
+                new UnanimousElection(environment, engine, links, guard),
+                transfer,
+                divergence,
+                healthMonitor,
+                healthReporter,
+                fetches,
+                barriers,
+                applyScheduler,
+                exporter,
+                importer));
+        applier.restoreState();
+        status = new Status(isRecovering() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
+        environment.transport().setListener(links);
+    }
+
+    /** Writes the initial state of a member of a new group. A member that lacks it has lost its disk. */
+    public static void initializeMetadata(MetadataStore metadata) {
+        LostDiskGuard.initializeMetadata(new VersionedMetadata(metadata));
+    }
+
+    private void checkStoreAgainstLog(long storeOffset) {
+        long endOffset = log.endOffset().offset();
+        // A store that is behind the log's start is an interrupted import, which needs a peer but broke no promise.
+        if (storeOffset > endOffset || (storeOffset < log.startOffset() && environment.memberCount() == 1)) {
+            guard.beginRecovery("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset()
+                    + ", " + endOffset + "]");
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (!awaitingCompletion && !links.hasEvents() && stateMachine.getUrgency() == lastUrgency) {
+            long remainingNanos = clock.readRemainingNanos();
+            if (remainingNanos > 0) {
+                return remainingNanos;
+            }
+        }
+        return pollComponents();
+    }
+
+    private long pollComponents() {
+        clock.beginPoll(quorum.isFollower() || quorum.isLeader());
+        long durableEndOffset = log.getDurableEndOffset();
+        links.dispatchEvents();
+        sendRequests();
+        long delayMs = elections.poll();
+        fetches.submitAcknowledgements();
+
+        proposer.updateLeadership();
+        boolean readyFollower = quorum.isFollower() && status.ready() && status.term() == quorum.epoch();
+        long committedOffset = Math.max(
+                engine.getHighWatermark(), applier.getCommittedPosition().offset());
+        if (applyScheduler.applyDueEntries(committedOffset, readyFollower)) {
+            delayMs = 0;
+        }
+        proposer.updateLeadership();
+        publishStatus();
+        delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, transfer.poll());
+        delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
+        delayMs = Math.min(delayMs, healthMonitor.poll());
+        delayMs = Math.min(delayMs, healthReporter.poll());
+
+        compactor.poll();
+        delayMs = Math.min(delayMs, exporter.poll());
+        delayMs = Math.min(delayMs, importer.poll());
+        // A recovering member that is not excluded leads only with the votes of all others.
+        if (proposer.isLeading() && !guard.isExcluded()) {
+            guard.offerRecoveryOffset(applier.getPosition().offset());
+        }
+        delayMs = Math.min(delayMs, guard.poll());
+        delayMs = Math.min(delayMs, links.poll());
+        proposer.updateLeadership();
+        publishStatus();
+        boolean awaitingSync = fetches.hasHeldAcknowledgement(durableEndOffset)
+                || (quorum.isLeader() && engine.getHighWatermark() > durableEndOffset);
+        if (awaitingSync) {
+            // The listener only has to wake the state thread: the poll that follows reads the durable end offset.
+            log.notifyAfterNextSync(() -> {});
+        }
+        if (engine.getChannel().hasUnsentRequest() || (awaitingSync && log.getDurableEndOffset() != durableEndOffset)) {
+            delayMs = 0;
+        }
+        lastUrgency = stateMachine.getUrgency();
+        awaitingCompletion = awaitingSync || compactor.isFlushing() || exporter.isExporting() || importer.isImporting();
+        return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
+    }
+
+    private void sendRequests() {
+        engine.runDueWork();
+        RequestChannel channel = engine.getChannel();
+        for (var request = channel.pollUnsentRequest(); request != null; request = channel.pollUnsentRequest()) {
+            int memberIndex = request.destination().id();
+            if (request.data() instanceof EndQuorumEpochRequestData resignation) {
+                transfer.nameSuccessor(resignation);
+            }
+            if (request.data() instanceof VoteRequestData) {
+                elections.routeVoteRequest(request);
+            } else if (links.isConnected(memberIndex)) {
+                links.sendMessage(memberIndex, new Request(request.correlationId(), request.data()));
+            } else {
+                channel.failRequest(memberIndex);
+            }
+        }
+    }
+
+    private void publishStatus() {
+        int leaderIndex = proposer.isLeading() ? environment.localIndex() : engine.getFollowedIndex();
+        Role role = getRole();
+        boolean ready = role == Role.LEADER || (role == Role.FOLLOWER && hasCaughtUpWith(leaderIndex));
+        if (role == status.role()
+                && quorum.epoch() == status.term()
+                && leaderIndex == status.leaderIndex()
+                && ready == status.ready()) {
+            return;
+        }
+        if (leaderIndex >= 0 && quorum.epoch() != lastTermWithLeader) {
+            lastTermWithLeader = quorum.epoch();
+            leaderChangeCount++;
+            LOGGER.info("Member {} leads term {}", leaderIndex, lastTermWithLeader);
+        }
+        status = new Status(role, quorum.epoch(), leaderIndex, ready);
+        statusListeners.forEach(listener -> listener.accept(status));
+    }
+
+    private Role getRole() {
+        if (proposer.isLeading()) {
+            return Role.LEADER;
+        }
+        if (isRecovering()) {
+            return Role.RECOVERING;
+        }
+        return quorum.isNomineeState() || quorum.isLeader() ? Role.CANDIDATE : Role.FOLLOWER;
+    }
+
+    private boolean isRecovering() {
+        return guard.isRecovering() || !isStateUsable();
+    }
+
+    private boolean isStateUsable() {
+        return applier.isStoreComplete() && !divergence.isDiverged();
+    }
+
+    private boolean hasCaughtUpWith(int leaderIndex) {
+        if (leaderIndex < 0) {
+            return false;
+        }
+        if (status.ready() && status.term() == quorum.epoch()) {
+            return true;
+        }
+        MessageHeader header = links.getLastHeader(leaderIndex);
+        return header != null
+                && header.leading()
+                && header.highWatermark() >= 0
+                && applier.getPosition().offset() >= header.highWatermark();
+    }
+
+    @Override
+    public Status getStatus() {
+        return status;
+    }
+
+    @Override
+    public void addStatusListener(Consumer<Status> listener) {
+        statusListeners.add(listener);
+    }
+
+    @Override
+    public Statistics getStatistics() {
+        return new Statistics(
+                applier.getPosition().offset(),
+                log.endOffset().offset(),
+                proposer.getProposedEntryCount(),
+                leaderChangeCount);
+    }
+
+    @Override
+    public OptionalLong getMajorityTimeMs() {
+        return majorityClock.getMajorityTimeMs();
+    }
+
+    @Override
+    public void transferLeadership() {
+        if (environment.memberCount() > 1) {
+            beginTransfer(LeadershipTransfer.ANY_MEMBER);
+        }
+    }
+
+    @Override
+    public void transferLeadership(int targetIndex) {
+        if (targetIndex != environment.localIndex() && canLead(targetIndex)) {
+            beginTransfer(targetIndex);
+        }
+    }
+
+    @Override
+    public boolean canLead(int memberIndex) {
+        MessageHeader header = links.getLastHeader(memberIndex);
+        return memberIndex == environment.localIndex() || (header != null && header.canSucceedLeader());
+    }
+
+    private void beginTransfer(int targetIndex) {
+        if (proposer.isLeading()) {
+            transfer.begin(targetIndex);
+            awaitingCompletion = true;
+        }
+    }
+
+    /** Syncs the log and the progress records. It does not close the storage or the transport. */
+    @Override
+    public void close() {
+        exporter.close();
+        engine.close();
+        guard.flushRecords();
+    }
+}

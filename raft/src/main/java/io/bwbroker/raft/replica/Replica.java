@@ -1,0 +1,51 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.core.api.StateMachine;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One member of a domain's Raft group. It drives a {@link StateMachine}, and is used on the state thread only. */
+public interface Replica extends AutoCloseable {
+    enum Role {
+        LEADER,
+        FOLLOWER,
+        CANDIDATE,
+        RECOVERING
+    }
+
+    /**
+     * {@code leaderIndex} is -1 if no leader is known. The role is {@code LEADER} exactly while the state machine has
+     * leadership. {@code ready} means that the node is that leader, or has caught up with one that it follows.
+     */
+    record Status(Role role, int term, int leaderIndex, boolean ready) {}
+
+    record Statistics(long appliedOffset, long logEndOffset, long proposedEntryCount, long leaderChangeCount) {}
+
+    /**
+     * Does all work that is due, proposals included. The caller calls it again after every batch of events, and after
+     * the returned number of nanoseconds at the latest.
+     */
+    long poll();
+
+    Status getStatus();
+
+    /** {@code listener} runs whenever the status changes, after the state machine was told of a change of leadership. */
+    void addStatusListener(Consumer<Status> listener);
+
+    Statistics getStatistics();
+
+    /** Returns the latest Unix time that a majority of the members' clocks has reached, if a majority is known. */
+    OptionalLong getMajorityTimeMs();
+
+    /** Hands leadership to an up-to-date follower, if this node leads and is not the only member. */
+    void transferLeadership();
+
+    /** Hands leadership to {@code targetIndex}, if this node leads and {@link #canLead} holds for that other member. */
+    void transferLeadership(int targetIndex);
+
+    /** Returns whether the member is this node, or a connected follower of this node that is not recovering. */
+    boolean canLead(int memberIndex);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,44 @@
+package io.bwbroker.raft.replica;
+
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A replica's position in its group, and its network, clocks and threads.
+ *
+ * @param monotonicNanos a clock that never decreases, such as {@link System#nanoTime}
+ * @param wallClockMs Unix time, used only for {@link Replica#getMajorityTimeMs}
+ * @param worker runs blocking work
+ * @param stateThread runs a task on the state thread, which calls {@link Replica#poll} afterwards
+ */
+public record ReplicaEnvironment(
+        int memberCount,
+        int localIndex,
+        GroupTransport transport,
+        NetworkProbe networkProbe,
+        LongSupplier monotonicNanos,
+        LongSupplier wallClockMs,
+        Random random,
+        Executor worker,
+        Executor stateThread) {
+    private static final int MAX_MEMBER_COUNT = 7;
+
+    public ReplicaEnvironment {
+        if (memberCount > MAX_MEMBER_COUNT || localIndex < 0 || localIndex >= memberCount) {
+            throw new IllegalArgumentException("memberCount=" + memberCount + " must be 1 to " + MAX_MEMBER_COUNT
+                    + " and include localIndex=" + localIndex);
+        }
+    }
+
+    int getMajorityCount() {
+        return memberCount / 2 + 1;
+    }
+
+    /** Runs {@code task} on the worker. The result completes on the state thread, so a poll follows it. */
+    <T> CompletableFuture<T> runOnWorker(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, worker).whenCompleteAsync((result, failure) -> {}, stateThread);
+    }
+}

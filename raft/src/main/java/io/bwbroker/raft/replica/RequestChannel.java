@@ -1,0 +1,83 @@
+package io.bwbroker.raft.replica;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.raft.NetworkChannel;
+import org.apache.kafka.raft.RaftRequest;
+import org.apache.kafka.raft.RaftResponse;
+import org.apache.kafka.raft.RaftUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Queues the library's outgoing requests and matches responses to them. The library has one per member at a time. */
+final class RequestChannel implements NetworkChannel {
+    static final ListenerName LISTENER = new ListenerName("RAFT");
+
+    private record PendingRequest(RaftRequest.Outbound request, CompletableFuture<RaftResponse.Inbound> response) {}
+
+    private final Map<Integer, PendingRequest> pendingByMember = new HashMap<>();
+    private final Queue<RaftRequest.Outbound> unsentRequests = new ArrayDeque<>();
+    private int nextCorrelationId;
+
+    boolean hasUnsentRequest() {
+        return !unsentRequests.isEmpty();
+    }
+
+    RaftRequest.@Nullable Outbound pollUnsentRequest() {
+        return unsentRequests.poll();
+    }
+
+    RaftRequest.@Nullable Outbound getPendingRequest(int memberIndex) {
+        PendingRequest pending = pendingByMember.get(memberIndex);
+        return pending == null ? null : pending.request;
+    }
+
+    /** Passes {@code data} to the library, unless a later request has replaced {@code correlationId}. */
+    void completeRequest(int memberIndex, int correlationId, ApiMessage data) {
+        PendingRequest pending = pendingByMember.get(memberIndex);
+        if (pending != null && pending.request.correlationId() == correlationId) {
+            pendingByMember.remove(memberIndex);
+            pending.response.complete(new RaftResponse.Inbound(correlationId, data, pending.request.destination()));
+        }
+    }
+
+    /** Fails the pending request to a member, if there is one. The library retries it after a backoff. */
+    void failRequest(int memberIndex) {
+        RaftRequest.Outbound request = getPendingRequest(memberIndex);
+        if (request != null) {
+            completeRequest(memberIndex, request.correlationId(), createUnavailableResponse(request.data()));
+        }
+    }
+
+    static ApiMessage createUnavailableResponse(ApiMessage request) {
+        return RaftUtil.errorResponse(ApiKeys.forId(request.apiKey()), Errors.BROKER_NOT_AVAILABLE);
+    }
+
+    @Override
+    public int newCorrelationId() {
+        return nextCorrelationId++;
+    }
+
+    @Override
+    public CompletionStage<RaftResponse.Inbound> send(RaftRequest.Outbound request) {
+        PendingRequest pending = new PendingRequest(request, new CompletableFuture<>());
+        pendingByMember.put(request.destination().id(), pending);
+        unsentRequests.add(request);
+        return pending.response;
+    }
+
+    @Override
+    public ListenerName listenerName() {
+        return LISTENER;
+    }
+
+    @Override
+    public void close() {}
+}
