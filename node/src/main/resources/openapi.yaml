@@ -83,6 +83,68 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reservations/{request_id}/refund:
+    parameters: [{$ref: "#/components/parameters/RequestId"}]
+    get:
+      operationId: getRefund
+      tags: [customer]
+      summary: Get the credits that a release would give now, or that it has given
+      responses:
+        "200":
+          description: The credits.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Refund"}}}
+        "404":
+          description: The customer has no such request ID here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The reservation is pending or refused.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/groups/{group_id}:
+    parameters: [{$ref: "#/components/parameters/GroupId"}]
+    put:
+      operationId: putGroup
+      tags: [customer]
+      summary: Set up all of several reservations, or none
+      description: The body may have 256 KiB. Repeating the call returns the original outcome.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/GroupRequest"}}}
+      responses:
+        "201":
+          description: Every member is confirmed. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "202":
+          description: Pending after 5 s. Repeat the call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "409":
+          description: Every member is refused, and nothing is charged or replaced. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "421":
+          description: A source site belongs to another domain.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The group ID or a request ID was used with different parameters.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getGroup
+      tags: [customer]
+      summary: Get a group
+      responses:
+        "200":
+          description: The group.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "404":
+          description: The customer has no such group ID here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/reservations:
     get:
       operationId: listReservations
@@ -98,6 +160,7 @@ paths:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}, description: "Only this state."}
         - {name: source, in: query, schema: {type: string}, description: "Only from this site."}
         - {name: destination, in: query, schema: {type: string}, description: "Only to this site."}
+        - {name: label, in: query, schema: {type: string}, description: "Only with this label, as NAME:VALUE."}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only ending after this."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only starting before this."}
       responses:
@@ -679,6 +742,11 @@ components:
       in: path
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    GroupId:
+      name: group_id
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Domain: {name: domain, in: path, required: true, schema: {type: string}}
     AfterSeq: {name: after, in: query, schema: {type: integer, format: int64, default: 0}, description: Only a greater seq.}
@@ -717,7 +785,9 @@ components:
         field: {type: string, description: "The offending field or parameter."}
     ReservationRequest:
       type: object
-      description: Needs duration_s or end, and either extends or all of source, destination and mbps.
+      description: >-
+        Needs duration_s or end, and either extends or all of source, destination and mbps. With replaces, every other
+        field is optional.
       additionalProperties: false
       properties:
         source: {type: string}
@@ -748,6 +818,71 @@ components:
           description: |
             Takes a route that leaves a diverse route with room for the same request, if such a pair exists. It does not
             hold the second route.
+        replaces:
+          type: string
+          description: |
+            A request ID. That reservation's capacity counts as free, and it is released if this one is confirmed.
+            Omitted fields are inherited, and start alone keeps the duration. A running reservation is replaced from now.
+        labels: {$ref: "#/components/schemas/Labels"}
+        alternatives: {type: boolean, description: "Only in a quote. If capacity is lacking, reports what would fit."}
+    Labels:
+      type: object
+      description: |
+        At most 16, which stay at the origin. A name has no colon, and a value has 1 to 256 bytes. An extension or
+        replacement without labels inherits them.
+      additionalProperties: {type: string}
+    GroupRequest:
+      type: object
+      additionalProperties: false
+      required: [reservations]
+      properties:
+        reservations: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/GroupMember"}}
+    GroupMember:
+      type: object
+      description: A ReservationRequest with its ID. diverse_from may name another member.
+      additionalProperties: false
+      required: [request_id]
+      properties:
+        request_id: {type: string}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        duration_s: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/RequestTime"}
+        end: {$ref: "#/components/schemas/RequestTime"}
+        path: {type: [array, "null"], items: {type: string}}
+        max_price_micros: {type: integer, format: int64}
+        extends: {type: string}
+        diverse_from: {type: string}
+        diverse_from_path: {type: [array, "null"], items: {type: string}}
+        protectable: {type: boolean}
+        replaces: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
+    Group:
+      type: object
+      additionalProperties: false
+      required: [group_id, outcome, reservations]
+      properties:
+        group_id: {type: string}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+        refused_request_id: {type: string, description: "The member whose refusal ended the group."}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+    Refund:
+      type: object
+      additionalProperties: false
+      required: [credit_micros, credit_micros_by_domain]
+      properties:
+        credit_micros: {type: integer, format: int64}
+        credit_micros_by_domain: {type: object, additionalProperties: {type: integer, format: int64}}
+    Alternatives:
+      type: object
+      additionalProperties: false
+      required: [max_mbps, earlier_start, later_start]
+      properties:
+        max_mbps: {type: integer, format: int64, description: "The most that fits in the requested interval."}
+        earlier_start: {type: [string, "null"], format: date-time, description: "The nearest earlier start at which all fits."}
+        later_start: {type: [string, "null"], format: date-time, description: "The nearest later start at which all fits."}
     Reservation:
       type: object
       additionalProperties: false
@@ -782,6 +917,14 @@ components:
         released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
         extends: {type: string}
         diverse_from: {type: string}
+        replaces: {type: string}
+        replaced_by: {type: string}
+        left_behind:
+          type: array
+          items: {type: string}
+          description: "The extensions and backups of the replaced reservation that no longer fit this one. They stay booked."
+        group_id: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
         extensions:
           type: array
           items: {type: string}
@@ -797,6 +940,8 @@ components:
       required: [available, source, destination, mbps, start, end, path, hops, total_micros]
       properties:
         available: {type: boolean}
+        replaced_credit_micros: {type: integer, format: int64, description: "What the replaced reservation would be credited."}
+        alternatives: {$ref: "#/components/schemas/Alternatives"}
         source: {type: string}
         destination: {type: string}
         mbps: {type: integer, format: int64}
@@ -818,6 +963,8 @@ components:
         domain: {type: string}
         decision: {type: string, enum: [admit, refuse]}
         charge_micros: {type: integer, format: int64, description: "Absent in a refusal."}
+        refundable_micros: {type: integer, format: int64, description: "In a quote: the part of the charge that the tiers apply to."}
+        refund_tiers: {type: array, items: {$ref: "#/components/schemas/RefundTier"}, description: "In a quote."}
     Refusal:
       type: object
       additionalProperties: false
