@@ -1,0 +1,70 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+
+/** Appends the permanent rows of a domain, and counts them in {@code header}. */
+record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
+    void appendDecision(Decision decision, Transaction transaction) {
+        header.setDecisionCount(checkNextSeq("decision", decision.getSeq(), header.getDecisionCount()));
+        appendRow(Table.DECISION.createKey(decision.getSeq()), decision, transaction);
+    }
+
+    void appendAllocation(Hold hold, Transaction transaction) {
+        Allocation allocation = hold.getAllocation();
+        appendRow(
+                StoreKeys.createAllocationKey(
+                        allocation.getEndS(), hold.getDecision().getSeq()),
+                allocation,
+                transaction);
+    }
+
+    void appendCharge(Hold hold, CommitRecord commit, Transaction transaction) {
+        long seq = header.getChargeCount() + 1;
+        header.setChargeCount(seq);
+        appendRow(
+                Table.CHARGE.createKey(seq),
+                Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
+                transaction);
+        Segment segment = Segment.newBuilder()
+                .setHold(hold)
+                .addAllDownstreamOffers(commit.getDownstreamOffersList())
+                .addAllCommitReceipts(commit.getReceiptsList())
+                .build();
+        appendSegment(hold.getAttempt(), segment, transaction);
+        witnesses.addCommit(segment, transaction);
+    }
+
+    void appendCredit(ReleaseRecord release, Transaction transaction) {
+        LedgerEntry credit = release.getCredit();
+        witnesses.addCredit(release.getSegment(), transaction);
+        header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
+        appendRow(Table.CREDIT.createKey(credit.getSeq()), credit, transaction);
+    }
+
+    void appendSegment(ByteString attempt, Segment segment, Transaction transaction) {
+        transaction.append(Table.SEGMENT.createKey(attempt), segment, /* visible= */ true);
+    }
+
+    static long checkNextSeq(String kind, long seq, long count) {
+        if (seq != count + 1) {
+            throw new IllegalStateException(kind + " seq=" + seq + " does not follow count=" + count);
+        }
+        return seq;
+    }
+
+    private static void appendRow(ByteString key, MessageLite value, Transaction transaction) {
+        transaction.append(key, value, /* visible= */ false);
+    }
+}

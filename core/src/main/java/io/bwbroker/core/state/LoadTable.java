@@ -1,0 +1,146 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Hold;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What occupies the links: the holds, the calendars with their overlaps, and the live counts, which change together. */
+final class LoadTable {
+    /** The change that a record makes to the hold table and to the two loads of a hold's links: 1, 0 or -1 each. */
+    enum Transition {
+        PLACE(1, 1, 0),
+        ABORT(-1, -1, 0),
+        COMMIT(-1, 0, 1),
+        ADOPT(0, 1, 1),
+        RELEASE(0, -1, -1);
+
+        final int holdSign;
+        final int totalSign;
+        final int committedSign;
+
+        Transition(int holdSign, int totalSign, int committedSign) {
+            this.holdSign = holdSign;
+            this.totalSign = totalSign;
+            this.committedSign = committedSign;
+        }
+    }
+
+    private record Reversal(LoadTable table, Hold hold, Transition transition) implements Runnable {
+        @Override
+        public void run() {
+            table.changeTables(hold, transition, -1);
+        }
+    }
+
+    final LinkTable links = new LinkTable();
+    final HoldTable holds = new HoldTable();
+    final OverlapTable overlaps = new OverlapTable(links);
+    private final KeyValueView store;
+    private LiveCounts liveCounts = new LiveCounts();
+    /** The horizon of the calendars. It follows that of the header when its record commits. */
+    private long prunedUntilS;
+    /** The rollback actions of the records that this node has applied as the leader and that are not committed. */
+    private Supplier<Stream<Runnable>> uncommittedActions = Stream::empty;
+
+    LoadTable(KeyValueView store) {
+        this.store = store;
+    }
+
+    LiveCounts getLiveCounts() {
+        return liveCounts;
+    }
+
+    long getPrunedUntilS() {
+        return prunedUntilS;
+    }
+
+    void setUncommittedActions(Supplier<Stream<Runnable>> actions) {
+        uncommittedActions = actions;
+    }
+
+    /** Reads the store. The links must have their capacities. */
+    void load(long horizonS) {
+        overlaps.load(store);
+        loadCalendars(horizonS);
+        scanStoredHolds(holds::add);
+    }
+
+    void placeHold(Hold hold, Transaction transaction) {
+        overlaps.onHoldPlaced(hold, transaction);
+        links.checkRoom(hold.getAllocation());
+        applyTransition(hold, Transition.PLACE, transaction);
+        transaction.insert(Table.HOLD.createKey(hold.getDecision().getSeq()), hold);
+    }
+
+    Hold resolveHold(long seq, Transition transition, Transaction transaction) {
+        Hold hold = holds.get(seq);
+        applyTransition(hold, transition, transaction);
+        transaction.delete(Table.HOLD.createKey(seq));
+        overlaps.onHoldResolved(hold, transaction);
+        return hold;
+    }
+
+    void applyTransition(Hold hold, Transition transition, Transaction transaction) {
+        changeTables(hold, transition, 1);
+        transaction.onRollback(new Reversal(this, hold, transition));
+    }
+
+    /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
+    void moveHorizon(long horizonS) {
+        if (horizonS < prunedUntilS) {
+            loadCalendars(horizonS);
+        } else {
+            pruneCalendars(horizonS);
+        }
+    }
+
+    private void pruneCalendars(long horizonS) {
+        prunedUntilS = horizonS;
+        links.prune(horizonS);
+        liveCounts.prune(horizonS);
+    }
+
+    private void loadCalendars(long horizonS) {
+        links.clearLoads();
+        liveCounts = new LiveCounts();
+        pruneCalendars(horizonS);
+        new History(store).scanAllocations(horizonS, allocation -> {
+            addLoad(allocation, 1, 1);
+            return true;
+        });
+        scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
+        overlaps.subtractLoads();
+        uncommittedActions.get().forEach(action -> {
+            if (action instanceof Reversal(var _, Hold hold, Transition transition)) {
+                addLoad(hold.getAllocation(), transition.totalSign, transition.committedSign);
+            }
+        });
+    }
+
+    private void scanStoredHolds(Consumer<Hold> visitor) {
+        store.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
+            visitor.accept(hold);
+            return true;
+        });
+    }
+
+    /** {@code direction} is 1 to make the transition and -1 to revert it. */
+    private void changeTables(Hold hold, Transition transition, int direction) {
+        if (transition.holdSign == direction) {
+            holds.add(hold);
+        } else if (transition.holdSign == -direction) {
+            holds.remove(hold);
+        }
+        addLoad(hold.getAllocation(), direction * transition.totalSign, direction * transition.committedSign);
+    }
+
+    private void addLoad(Allocation allocation, int totalSign, int committedSign) {
+        links.addLoad(allocation, totalSign, committedSign);
+        liveCounts.add(allocation, totalSign);
+    }
+}

@@ -1,0 +1,162 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.state.LoadTable.Transition;
+import io.bwbroker.proto.AdoptionRecord;
+import io.bwbroker.proto.BootstrapRecord;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.RecoveryChange;
+import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+
+/** The effect of each kind of log record. It is the same on the leader and on followers, and reads nothing from the store. */
+record RecordApplier(
+        DomainState state,
+        StateHeader.Builder header,
+        LoadTable loads,
+        LedgerWriter ledger,
+        WitnessTable witnesses,
+        OpenReservations openReservations) {
+    /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
+    void applyRecord(LogRecord record, Transaction transaction) {
+        switch (record.getRecordCase()) {
+            case HOLD -> applyHold(record.getHold(), transaction);
+            case COMMIT -> applyCommit(record.getCommit(), transaction);
+            case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
+            case DECISION -> applyDecision(record.getDecision(), transaction);
+            case RELEASE -> applyRelease(record.getRelease(), transaction);
+            case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
+            case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
+            case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
+            case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
+            case COMPLETE_RESERVATION -> openReservations.complete(record.getCompleteReservation(), transaction);
+            case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
+            case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
+            case HORIZON_S -> {
+                header.setHorizonS(record.getHorizonS());
+                transaction.onCommit(() -> loads.moveHorizon(record.getHorizonS()));
+            }
+            case DOCUMENT ->
+                transaction.put(Table.DOCUMENT.createKey(record.getDocument().getNameBytes()), record.getDocument());
+            case GROUP ->
+                transaction.put(
+                        StoreKeys.createGroupKey(
+                                record.getGroup().getCustomer(),
+                                record.getGroup().getGroupId()),
+                        record.getGroup());
+            case RECORD_NOT_SET -> {}
+        }
+        if (record.hasReservation()) {
+            openReservations.put(record.getReservation(), transaction);
+        }
+        for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
+            openReservations.put(record.getRelatedReservations(i), transaction);
+        }
+    }
+
+    private void applyHold(Hold hold, Transaction transaction) {
+        loads.placeHold(hold, transaction);
+        ledger.appendDecision(hold.getDecision(), transaction);
+    }
+
+    private void applyCommit(CommitRecord commit, Transaction transaction) {
+        Hold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
+        ledger.appendAllocation(hold, transaction);
+        ledger.appendCharge(hold, commit, transaction);
+    }
+
+    /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
+    private void applyAdoption(AdoptionRecord adoption, Transaction transaction) {
+        header.setRecoveredCount(header.getRecoveredCount() + 1);
+        if (adoption.hasHold()) {
+            Hold hold = adoption.getHold();
+            if (adoption.getReplacesHold()) {
+                loads.resolveHold(hold.getDecision().getSeq(), Transition.ABORT, transaction);
+            } else {
+                ledger.appendDecision(hold.getDecision(), transaction);
+            }
+            loads.applyTransition(hold, Transition.ADOPT, transaction);
+            if (!adoption.hasRelease()) {
+                ledger.appendAllocation(hold, transaction);
+            }
+            ledger.appendCharge(hold, adoption.getCommit(), transaction);
+        }
+        if (adoption.hasRelease()) {
+            applyRelease(adoption.getRelease(), transaction);
+        } else if (adoption.hasCredit()) {
+            applyCredit(adoption.getCredit(), transaction);
+        }
+    }
+
+    private void applyRecoveryChange(RecoveryChange change) {
+        if (header.getRecovery().getSuspended() && !change.getState().getSuspended()) {
+            header.setSuspendedUntilMs(change.getTimeMs());
+        }
+        if (change.hasState()) {
+            header.setRecovery(change.getState());
+        } else {
+            header.clearRecovery();
+        }
+    }
+
+    private void applyDecision(DecisionRecord record, Transaction transaction) {
+        if (record.hasAbortedHoldSeq()) {
+            loads.resolveHold(record.getAbortedHoldSeq(), Transition.ABORT, transaction);
+        }
+        if (record.hasDecision()) {
+            ledger.appendDecision(record.getDecision(), transaction);
+        }
+        if (record.hasRefusal()) {
+            ledger.appendSegment(
+                    record.getAttempt(),
+                    Segment.newBuilder().setRefusal(record.getRefusal()).build(),
+                    transaction);
+        }
+    }
+
+    private void applyRelease(ReleaseRecord release, Transaction transaction) {
+        Hold hold = release.getSegment().getHold();
+        loads.applyTransition(hold, Transition.RELEASE, transaction);
+        loads.overlaps.onAllocationReleased(hold.getDecision().getSeq(), transaction);
+        witnesses.addRelease(release.getSegment(), transaction);
+        if (release.hasCredit()) {
+            ledger.appendCredit(release, transaction);
+        } else {
+            transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
+        }
+        transaction.delete(StoreKeys.createAllocationKey(
+                hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
+        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void applyCredit(ReleaseRecord release, Transaction transaction) {
+        Hold hold = release.getSegment().getHold();
+        ledger.appendCredit(release, transaction);
+        transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
+        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {
+        header.setFormatVersion(DomainState.FORMAT_VERSION)
+                .setMacKeyHigh(bootstrap.getMacKeyHigh())
+                .setMacKeyLow(bootstrap.getMacKeyLow());
+        state.putConfig(bootstrap.getConfig(), transaction);
+    }
+
+    private void applyConfigChange(ConfigChangeEntry entry, Transaction transaction) {
+        header.setConfigChangeCount(
+                LedgerWriter.checkNextSeq("config change", entry.getSeq(), header.getConfigChangeCount()));
+        transaction.insert(Table.CONFIG_CHANGE.createKey(entry.getSeq()), entry);
+        state.putConfig(
+                ConfigEditor.applyChange(state.getDomainId(), state.getConfig().getMessage(), entry.getChange()),
+                transaction);
+    }
+}
