@@ -6,7 +6,8 @@ import io.bwbroker.core.api.NodeSettings;
 import io.bwbroker.core.broker.Broker;
 import io.bwbroker.core.broker.warmup.WarmUp;
 import io.bwbroker.node.config.NodeConfig;
-import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiThreads;
+import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.Neighbours;
@@ -105,18 +106,17 @@ final class Node {
         environment.setReplica(replica);
         peers.setNeighbourListener(broker);
         replica.addStatusListener(this::onStatusChanged);
-        api = new ApiServer(new ApiContext(
+        // Callers decide how much work the API's workers get, so replication does not share them.
+        ApiThreads apiThreads = new ApiThreads(eventLoop, edgeLoop, createWorker("api-worker-"), fatalErrorHandler);
+        api = new ApiServer(
                 config,
                 identity,
-                eventLoop,
-                edgeLoop,
-                // Callers decide how much work these threads get, so replication does not share them.
-                createWorker("api-worker-"),
+                apiThreads,
                 broker,
                 storage.store(),
                 replica,
                 peers.getNeighbours(),
-                fatalErrorHandler));
+                ApiLimits.DEFAULT);
         environment.setConfigListener(api::onConfigChanged);
         // Off by default because G1 bounds its garbage without a full collection; turn it on with the serial collector.
         // See journal/long-life.md.

@@ -2,9 +2,9 @@ package io.bwbroker.node.backup;
 
 import static io.bwbroker.node.http.Route.Access.OPERATOR;
 
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.RecoveryReport;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The operator calls that show the recovery from a restore or a rollback, and end the suspension. */
-public record RecoveryRoutes(ApiContext context) {
+public record RecoveryRoutes(BrokerService broker) {
     private static final Field<Boolean> FORCE = Field.ofBoolean("force");
 
     public void addTo(RouteTable routes) {
@@ -23,15 +23,14 @@ public record RecoveryRoutes(ApiContext context) {
         routes.add(new Route("POST", "/v1/domain/resume", OPERATOR, this::resumeAdmission));
     }
 
-    private void getRecovery(Call call) {
-        call.<RecoveryReport>callBroker(context.broker()::getRecovery, report -> call.respond(createResponse(report)));
+    private void getRecovery(ApiCall call) {
+        call.<RecoveryReport>callBroker(broker::getRecovery, report -> call.respond(createResponse(report)));
     }
 
-    private void resumeAdmission(Call call) {
+    private void resumeAdmission(ApiCall call) {
         boolean force = JsonBody.parse(call.getBody(), FORCE).getOrDefault(FORCE, false);
         call.<RecoveryReport>callBroker(
-                callback ->
-                        context.broker().resumeAdmission(call.getCredential().getId(), force, callback),
+                callback -> broker.resumeAdmission(call.getCredential().getId(), force, callback),
                 report -> call.respond(createResponse(report)));
     }
 

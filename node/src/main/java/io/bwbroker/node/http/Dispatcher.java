@@ -1,5 +1,6 @@
 package io.bwbroker.node.http;
 
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.config.NodeConfig.Member;
@@ -11,11 +12,12 @@ import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
-import io.bwbroker.raft.replica.Replica;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests, and runs each on this node, forwards it to the leader, or holds it until there is a leader. */
@@ -23,7 +25,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** What the edge loop knows of the state. It decides only where a connection is served, never what a call may do. */
     record PublishedView(DomainConfig config, @Nullable AsciiString leaderUrl) {}
 
-    private record HeldCall(Call call, Response failure) {}
+    private record HeldCall(ApiCall call, Response failure) {}
 
     private record CachedProblem(Reply.Failure<?> failure, Response response) {}
 
@@ -39,7 +41,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
         static final Response NO_LEADER = Response.createProblem(503, "the domain has no reachable leader");
     }
 
-    private final ApiContext context;
+    private final ApiThreads threads;
+    private final BrokerService broker;
     private final ApiLimits limits;
     private final RouteTable routes;
     private final ApiCounters counters;
@@ -53,13 +56,21 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private int callWeight;
     private int tokenRecheckCount;
 
-    public Dispatcher(ApiContext context, ApiLimits limits, RouteTable routes, ApiCounters counters) {
-        this.context = context;
+    public Dispatcher(
+            ApiThreads threads,
+            BrokerService broker,
+            LeaderLocator leaderLocator,
+            Forwarder forwarder,
+            ApiLimits limits,
+            RouteTable routes,
+            ApiCounters counters) {
+        this.threads = threads;
+        this.broker = broker;
         this.limits = limits;
         this.routes = routes;
         this.counters = counters;
-        this.leaderLocator = new LeaderLocator(context);
-        this.forwarder = new Forwarder(context, limits);
+        this.leaderLocator = leaderLocator;
+        this.forwarder = forwarder;
     }
 
     @Override
@@ -87,15 +98,14 @@ public final class Dispatcher implements ConnectionSet.Handler {
     }
 
     public void publishView() {
-        publishedView = new PublishedView(context.broker().getLocalView().getConfig(), leaderLocator.findLeaderUrl());
+        publishedView = new PublishedView(broker.getLocalView().getConfig(), leaderLocator.findLeaderUrl());
     }
 
     @Override
     public int getMaxBodyBytes(Exchange exchange) {
         return routes.getMaxBodyBytes(
                 exchange,
-                authenticator.findCredential(
-                        exchange, context.broker().getLocalView().getConfig()));
+                authenticator.findCredential(exchange, broker.getLocalView().getConfig()));
     }
 
     @Override
@@ -110,7 +120,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     @Override
     public void reportFatalError(Throwable error) {
-        context.fatalErrorHandler().accept(error);
+        threads.fatalErrorHandler().accept(error);
     }
 
     /** Must run in a task of its own, since it calls the broker. */
@@ -125,7 +135,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         takeHeldCalls().forEach(held -> held.call().respond(held.failure()));
     }
 
-    void holdCall(Call call, Response failure) {
+    void holdCall(ApiCall call, Response failure) {
         if (TimeUnit.NANOSECONDS.toMillis(call.getElapsedNanos()) >= limits.leaderTimeoutMs()) {
             call.respond(failure);
             return;
@@ -133,8 +143,12 @@ public final class Dispatcher implements ConnectionSet.Handler {
         heldCalls.add(new HeldCall(call, failure));
         if (!retryScheduled) {
             retryScheduled = true;
-            context.eventLoop().schedule(this::runRetryTimer, RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            threads.stateLoop().schedule(this::runRetryTimer, RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    <T> void readView(Function<DomainView, T> query, Consumer<Reply<T>> callback) {
+        broker.read(query, callback);
     }
 
     void releaseCall(Exchange exchange) {
@@ -162,19 +176,19 @@ public final class Dispatcher implements ConnectionSet.Handler {
         return Response.createProblem(status, failure.field(), failure.detail());
     }
 
-    private Call admitCall(Exchange exchange, RouteTable.Match match) {
+    private ApiCall admitCall(Exchange exchange, RouteTable.Match match) {
         callWeight += getWeight(exchange);
-        return new Call(this, context, exchange, match);
+        return new ApiCall(this, threads, exchange, match);
     }
 
     private static int getWeight(Exchange exchange) {
         return 1 + exchange.getRequestBytes() / 1_024;
     }
 
-    private void dispatchCall(Call call) {
-        if (context.replica().getStatus().role() == Replica.Role.LEADER) {
+    private void dispatchCall(ApiCall call) {
+        if (leaderLocator.isLeading()) {
             Credential credential = authenticator.findCredential(
-                    call.getExchange(), context.broker().getLocalView().getConfig());
+                    call.getExchange(), broker.getLocalView().getConfig());
             if (credential == null) {
                 recheckToken(call);
             } else {
@@ -183,7 +197,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
             return;
         }
         Member leader = leaderLocator.findLeader();
-        if (leader == null || leader.id().equals(context.config().node())) {
+        if (leader == null || leaderLocator.isLocalNode(leader)) {
             holdCall(call, Problems.NO_LEADER);
         } else if (call.getExchange().isForwarded()) {
             call.respond(Problems.NO_LEADER);
@@ -193,17 +207,15 @@ public final class Dispatcher implements ConnectionSet.Handler {
     }
 
     /** A deposed leader lacks the tokens that its successor has issued, so a 401 needs a linearizable read. */
-    private void recheckToken(Call call) {
+    private void recheckToken(ApiCall call) {
         if (tokenRecheckCount == MAX_TOKEN_RECHECK_COUNT) {
             call.respond(
-                    context.broker().getLocalView().getConfig().hasDirectory()
-                            ? Problems.UNKNOWN_TOKEN
-                            : Problems.NO_LEADER);
+                    broker.getLocalView().getConfig().hasDirectory() ? Problems.UNKNOWN_TOKEN : Problems.NO_LEADER);
             return;
         }
         tokenRecheckCount++;
         call.<DomainConfig>callBroker(
-                callback -> context.broker().read(DomainView::getConfig, callback),
+                callback -> broker.read(DomainView::getConfig, callback),
                 config -> {
                     tokenRecheckCount--;
                     Credential credential = authenticator.findCredential(call.getExchange(), config);
@@ -219,7 +231,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
                 });
     }
 
-    private static void authorizeCall(Call call, Credential credential) {
+    private static void authorizeCall(ApiCall call, Credential credential) {
         boolean operator = credential.getCustomer().isEmpty();
         if (!call.getRoute().permits(credential)) {
             call.respond(Response.createProblem(

@@ -7,6 +7,7 @@ import io.bwbroker.node.http.transport.ConnectionSet;
 import io.bwbroker.node.http.transport.Exchange;
 import io.netty.util.AsciiString;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public final class EdgeHandler implements ConnectionSet.Handler {
     /** Any valid token may call this route, and the leader answers 401 only after a linearizable read. */
     private static final String TOKEN_CHECK_PATH = "/v1/directory";
 
-    private final ApiContext context;
+    private final Consumer<Throwable> fatalErrorHandler;
     private final RouteTable routes;
     private final ApiCounters counters;
     private final Dispatcher dispatcher;
@@ -27,18 +28,18 @@ public final class EdgeHandler implements ConnectionSet.Handler {
     private final SharedCalls tokenChecks;
 
     public EdgeHandler(
-            ApiContext context,
+            ApiThreads threads,
             RouteTable routes,
             ApiCounters counters,
             Dispatcher dispatcher,
             ConnectionSet authenticatedSet) {
-        this.context = context;
+        this.fatalErrorHandler = threads.fatalErrorHandler();
         this.routes = routes;
         this.counters = counters;
         this.dispatcher = dispatcher;
         this.authenticatedSet = authenticatedSet;
-        publicCalls = new SharedCalls(context, dispatcher::dispatchRequest);
-        tokenChecks = new SharedCalls(context, dispatcher::dispatchRequest);
+        publicCalls = new SharedCalls(threads.edgeLoop(), threads.stateLoop(), dispatcher::dispatchRequest);
+        tokenChecks = new SharedCalls(threads.edgeLoop(), threads.stateLoop(), dispatcher::dispatchRequest);
     }
 
     @Override
@@ -90,7 +91,7 @@ public final class EdgeHandler implements ConnectionSet.Handler {
 
     @Override
     public void reportFatalError(Throwable error) {
-        context.fatalErrorHandler().accept(error);
+        fatalErrorHandler.accept(error);
     }
 
     /** A follower's connection carries the calls of all tokens, so it does not share the turns of the first one. */

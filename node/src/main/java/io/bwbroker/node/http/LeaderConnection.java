@@ -62,7 +62,7 @@ final class LeaderConnection extends Http2EventAdapter {
     private final EventLoop eventLoop;
     private final long silenceTimeoutMs;
     private final Http2ConnectionHandler handler;
-    private final List<Call> queuedCalls = new ArrayList<>();
+    private final List<ApiCall> queuedCalls = new ArrayList<>();
     private final IntObjectMap<Relay> relays = new IntObjectHashMap<>();
     private @Nullable Channel channel;
     private @Nullable Session session;
@@ -105,7 +105,7 @@ final class LeaderConnection extends Http2EventAdapter {
         return !retired;
     }
 
-    void forwardCall(Call call) {
+    void forwardCall(ApiCall call) {
         if (retired) {
             call.retry(BROKEN);
         } else if (session == null) {
@@ -134,7 +134,7 @@ final class LeaderConnection extends Http2EventAdapter {
     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
         Http2Handlers.setConnectionWindow(handler.connection(), CONNECTION_WINDOW_BYTES);
         session = new Session(context, new DeferredFlush(context.channel()));
-        List<Call> calls = List.copyOf(queuedCalls);
+        List<ApiCall> calls = List.copyOf(queuedCalls);
         queuedCalls.clear();
         calls.forEach(this::forwardCall);
     }
@@ -184,7 +184,7 @@ final class LeaderConnection extends Http2EventAdapter {
         retire();
     }
 
-    private void sendRequest(Session target, Call call) {
+    private void sendRequest(Session target, ApiCall call) {
         if (!handler.connection().local().canOpenStream()) {
             call.retry(BROKEN);
             return;

@@ -1,20 +1,35 @@
 package io.bwbroker.node.http;
 
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.raft.replica.Replica;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader's address. The domain's own descriptor overrides the node's configuration file. */
-final class LeaderLocator {
+public final class LeaderLocator {
     private record Location(int index, DomainConfig config, Member member, AsciiString url) {}
 
-    private final ApiContext context;
+    private final NodeConfig nodeConfig;
+    private final Replica replica;
+    private final BrokerService broker;
     private @Nullable Location cached;
 
-    LeaderLocator(ApiContext context) {
-        this.context = context;
+    public LeaderLocator(NodeConfig nodeConfig, Replica replica, BrokerService broker) {
+        this.nodeConfig = nodeConfig;
+        this.replica = replica;
+        this.broker = broker;
+    }
+
+    boolean isLeading() {
+        return replica.getStatus().role() == Replica.Role.LEADER;
+    }
+
+    boolean isLocalNode(Member member) {
+        return member.id().equals(nodeConfig.node());
     }
 
     @Nullable
@@ -30,15 +45,15 @@ final class LeaderLocator {
     }
 
     private @Nullable Location findLocation() {
-        int index = context.replica().getStatus().leaderIndex();
+        int index = replica.getStatus().leaderIndex();
         if (index < 0) {
             return null;
         }
-        DomainConfig config = context.broker().getLocalView().getConfig();
+        DomainConfig config = broker.getLocalView().getConfig();
         if (cached == null || cached.index() != index || cached.config() != config) {
-            Member configured = context.config().members().get(index);
+            Member configured = nodeConfig.members().get(index);
             Member member = config.getDirectory().getDomainsList().stream()
-                    .filter(domain -> domain.getId().equals(context.config().domain()))
+                    .filter(domain -> domain.getId().equals(nodeConfig.domain()))
                     .flatMap(domain -> domain.getNodesList().stream())
                     .filter(address -> address.getId().equals(configured.id()))
                     .findFirst()

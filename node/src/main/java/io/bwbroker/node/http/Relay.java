@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class Relay {
     private final int streamId;
-    private final Call call;
+    private final ApiCall call;
     private final List<byte[]> parts = new ArrayList<>(1);
     private int status;
     private CharSequence contentType = HttpHeaderValues.APPLICATION_JSON;
@@ -23,7 +23,7 @@ final class Relay {
     private int unwrittenChunkCount;
     private long silenceMs;
 
-    Relay(int streamId, Call call) {
+    Relay(int streamId, ApiCall call) {
         this.streamId = streamId;
         this.call = call;
     }

@@ -24,7 +24,7 @@ public record Route(
         boolean repeatable,
         List<String> queryParameters,
         int maxBodyBytes,
-        Consumer<Call> handler) {
+        Consumer<ApiCall> handler) {
     public enum Access {
         /** Needs no token, and is answered by the called node. Callers share responses, so it takes no parameter. */
         PUBLIC,
@@ -34,7 +34,7 @@ public record Route(
     }
 
     /** The route takes no query parameter, and a body unless {@code method} is GET or DELETE. */
-    public Route(String method, String pattern, Access access, Consumer<Call> handler) {
+    public Route(String method, String pattern, Access access, Consumer<ApiCall> handler) {
         this(
                 method,
                 pattern,

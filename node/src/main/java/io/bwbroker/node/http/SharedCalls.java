@@ -3,6 +3,7 @@ package io.bwbroker.node.http;
 import com.google.common.collect.Sets;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
+import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,15 +26,17 @@ final class SharedCalls {
     private static final int MAX_BATCH_SIZE = 16;
     private static final int MAX_RUNNING_COUNT = 64;
 
-    private final ApiContext context;
+    private final EventLoop edgeLoop;
+    private final EventLoop stateLoop;
     private final Consumer<Exchange> handler;
     private final SequencedMap<Request, Set<CompletableFuture<Response>>> waitingResults = new LinkedHashMap<>();
     private int runningCount;
     private boolean batchScheduled;
 
     /** {@code handler} runs on the state thread, and must answer with a complete response. */
-    SharedCalls(ApiContext context, Consumer<Exchange> handler) {
-        this.context = context;
+    SharedCalls(EventLoop edgeLoop, EventLoop stateLoop, Consumer<Exchange> handler) {
+        this.edgeLoop = edgeLoop;
+        this.stateLoop = stateLoop;
         this.handler = handler;
     }
 
@@ -58,7 +61,7 @@ final class SharedCalls {
     private void startBatch() {
         batchScheduled = !waitingResults.isEmpty();
         if (batchScheduled) {
-            context.edgeLoop().schedule(this::startBatch, BATCH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            edgeLoop.schedule(this::startBatch, BATCH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         }
         for (int count = 0;
                 count < MAX_BATCH_SIZE && runningCount < MAX_RUNNING_COUNT && !waitingResults.isEmpty();
@@ -67,11 +70,11 @@ final class SharedCalls {
             runningCount++;
             Exchange exchange = new InternalExchange(
                     entry.getKey(),
-                    response -> context.edgeLoop().execute(() -> {
+                    response -> edgeLoop.execute(() -> {
                         runningCount--;
                         List.copyOf(entry.getValue()).forEach(result -> result.complete(response));
                     }));
-            context.eventLoop().execute(() -> handler.accept(exchange));
+            stateLoop.execute(() -> handler.accept(exchange));
         }
     }
 }

@@ -7,8 +7,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Topology;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Query;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
@@ -24,6 +23,7 @@ import io.bwbroker.proto.reconcile.SignedStatement;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -38,44 +38,38 @@ public final class ReconciliationRoutes {
     private static final Field<Long> FROM = Field.ofTime("from");
     private static final Field<Long> TO = Field.ofTime("to");
 
-    private final ApiContext context;
+    private final LocalDomain domain;
+    private final Executor worker;
     private final Listings listings;
     private final Reconciler reconciler;
 
-    public ReconciliationRoutes(ApiContext context, Listings listings) {
-        this.context = context;
+    public ReconciliationRoutes(LocalDomain domain, Executor worker, Listings listings) {
+        this.domain = domain;
+        this.worker = worker;
         this.listings = listings;
-        LocalDomain domain = new LocalDomain(
-                context.config().domain(),
-                context.eventLoop(),
-                context.broker(),
-                context.store(),
-                context.neighbours(),
-                context.identity(),
-                context.fatalErrorHandler());
-        reconciler = new Reconciler(domain, context.worker());
+        reconciler = new Reconciler(domain, worker);
     }
 
     /** Also makes this node answer the reconciliations that its neighbours start. */
     public void addTo(RouteTable routes) {
-        context.neighbours().setRequestHandler(reconciler);
+        domain.neighbours().setRequestHandler(reconciler);
         routes.add(new Route("POST", PATH, OPERATOR, this::reconcile));
         routes.add(new Route("GET", PATH, OPERATOR, this::listStatements).withQueryParameters("neighbour", "limit"));
     }
 
-    private void reconcile(Call call) {
+    private void reconcile(ApiCall call) {
         Proposal.Builder proposal = parseProposal(call.getBody());
         call.read(view -> view.getConfig().getDirectory(), directory -> {
             if (!new Topology(directory).getNeighbours(proposal.getInitiator()).contains(proposal.getResponder())) {
                 throw new InvalidInputException(
                         "neighbour", proposal.getResponder() + " shares no link with " + proposal.getInitiator());
             }
-            proposal.setCreatedAtS(context.broker().getLocalView().getTimeMs() / 1_000);
+            proposal.setCreatedAtS(domain.broker().getLocalView().getTimeMs() / 1_000);
             Response pending = Response.createJson(202, json -> json.writeStringField("id", proposal.getId()));
             call.await(
                     CompletableFuture.completedFuture(proposal.build())
                             .thenCompose(reconciler::reconcile)
-                            .thenApplyAsync(ReconciliationRoutes::createResponse, context.worker())
+                            .thenApplyAsync(ReconciliationRoutes::createResponse, worker)
                             .exceptionally(ReconciliationRoutes::createProblem)
                             .completeOnTimeout(pending, PENDING_TIMEOUT_S, TimeUnit.SECONDS),
                     call::respond);
@@ -86,7 +80,7 @@ public final class ReconciliationRoutes {
         JsonBody body = JsonBody.parse(content, NEIGHBOUR, FROM, TO, ID);
         Proposal.Builder proposal = Proposal.newBuilder()
                 .setId(body.getOrDefault(ID, UUID.randomUUID().toString()))
-                .setInitiator(context.config().domain())
+                .setInitiator(domain.id())
                 .setResponder(body.getRequired(NEIGHBOUR));
         body.copyValue(FROM, proposal::setFromS);
         body.copyValue(TO, proposal::setToS);
@@ -109,7 +103,7 @@ public final class ReconciliationRoutes {
         throw new CompletionException(failure);
     }
 
-    private void listStatements(Call call) {
+    private void listStatements(ApiCall call) {
         Query query = call.parseQuery();
         String neighbourId = query.getString("neighbour");
         if (!neighbourId.isEmpty()) {
@@ -118,7 +112,7 @@ public final class ReconciliationRoutes {
         String namePrefix = neighbourId.isEmpty() ? Statements.NAME_PREFIX : Statements.getNamePrefix(neighbourId);
         long limit = query.getInteger("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
         call.<Long>callBrokerInline(
-                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                callback -> domain.broker().read(DomainView::getTimeMs, callback),
                 _ -> listings.streamSnapshot(
                         call,
                         Listings.NDJSON,

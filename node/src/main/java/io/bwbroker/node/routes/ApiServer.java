@@ -1,51 +1,87 @@
 package io.bwbroker.node.routes;
 
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.node.backup.RecoveryRoutes;
-import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.http.ApiCounters;
+import io.bwbroker.node.http.ApiThreads;
 import io.bwbroker.node.http.Dispatcher;
 import io.bwbroker.node.http.EdgeHandler;
+import io.bwbroker.node.http.Forwarder;
+import io.bwbroker.node.http.LeaderLocator;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.http.transport.ConnectionAcceptor;
 import io.bwbroker.node.http.transport.ConnectionSet;
 import io.bwbroker.node.network.Transports;
+import io.bwbroker.node.peer.Neighbours;
+import io.bwbroker.node.reconcile.LocalDomain;
 import io.bwbroker.node.reconcile.ReconciliationRoutes;
+import io.bwbroker.node.routes.metrics.Scrape;
+import io.bwbroker.node.security.NodeIdentity;
+import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.storage.ReplicaStore;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTPS API of a node. Create and use it on the state thread, or before that thread runs its loop. */
 public final class ApiServer implements AutoCloseable {
-    private final ApiContext context;
+    private final NodeConfig config;
+    private final NodeIdentity identity;
+    private final ApiThreads threads;
+    private final Replica replica;
     private final RouteTable routes = new RouteTable();
     private final Dispatcher dispatcher;
     private final ConnectionSet connections;
     private final ConnectionSet edgeConnections;
     private @Nullable Channel listener;
 
-    public ApiServer(ApiContext context) {
-        this(context, ApiLimits.DEFAULT);
-    }
-
-    public ApiServer(ApiContext context, ApiLimits limits) {
-        this.context = context;
+    public ApiServer(
+            NodeConfig config,
+            NodeIdentity identity,
+            ApiThreads threads,
+            BrokerService broker,
+            ReplicaStore store,
+            Replica replica,
+            Neighbours neighbours,
+            ApiLimits limits) {
+        this.config = config;
+        this.identity = identity;
+        this.threads = threads;
+        this.replica = replica;
+        String domain = config.domain();
+        EventLoop stateLoop = threads.stateLoop();
+        Executor worker = threads.worker();
         ApiCounters counters = new ApiCounters();
-        Listings listings = new Listings(context, limits);
-        new ReservationRoutes(context, counters, listings).addTo(routes);
-        new NodeRoutes(context, counters).addTo(routes);
-        new ListingRoutes(context, listings).addTo(routes);
-        new ConfigRoutes(context).addTo(routes);
-        new ReconciliationRoutes(context, listings).addTo(routes);
-        new RecoveryRoutes(context).addTo(routes);
-        dispatcher = new Dispatcher(context, limits, routes, counters);
-        connections = new ConnectionSet(context.eventLoop(), limits, limits.maxBufferedBytes(), dispatcher);
+        Listings listings = new Listings(store, stateLoop, worker, limits);
+        Supplier<Scrape> scraper = () -> new Scrape(identity, broker.getLocalView(), replica, neighbours, counters);
+        LocalDomain localDomain =
+                new LocalDomain(domain, stateLoop, broker, store, neighbours, identity, threads.fatalErrorHandler());
+        new ReservationRoutes(domain, broker, counters, listings).addTo(routes);
+        new NodeRoutes(config, replica, scraper, stateLoop, worker).addTo(routes);
+        new ListingRoutes(domain, broker, neighbours, listings).addTo(routes);
+        new ConfigRoutes(domain, broker, worker).addTo(routes);
+        new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
+        new RecoveryRoutes(broker).addTo(routes);
+        dispatcher = new Dispatcher(
+                threads,
+                broker,
+                new LeaderLocator(config, replica, broker),
+                new Forwarder(config, identity, stateLoop, limits),
+                limits,
+                routes,
+                counters);
+        connections = new ConnectionSet(threads.stateLoop(), limits, limits.maxBufferedBytes(), dispatcher);
         edgeConnections = new ConnectionSet(
-                context.edgeLoop(),
+                threads.edgeLoop(),
                 limits,
                 limits.maxBufferedBytes() / 8,
-                new EdgeHandler(context, routes, counters, dispatcher, connections));
+                new EdgeHandler(threads, routes, counters, dispatcher, connections));
     }
 
     /** Returns the table to which other packages add their routes. */
@@ -55,21 +91,18 @@ public final class ApiServer implements AutoCloseable {
 
     /** Listens on the node's API port. The result fails if the port is in use. */
     public ChannelFuture bind() {
-        context.replica().addStatusListener(_ -> context.eventLoop().execute(dispatcher::onStatusChanged));
+        replica.addStatusListener(_ -> threads.stateLoop().execute(dispatcher::onStatusChanged));
         onConfigChanged();
-        ChannelFuture result = Transports.createServerBootstrap(context.edgeLoop())
-                .childHandler(
-                        new ConnectionAcceptor(edgeConnections, connections, context.identity()::getApiServerContext))
-                .bind(
-                        context.config().getListenHost(),
-                        context.config().getLocalMember().apiPort());
+        ChannelFuture result = Transports.createServerBootstrap(threads.edgeLoop())
+                .childHandler(new ConnectionAcceptor(edgeConnections, connections, identity::getApiServerContext))
+                .bind(config.getListenHost(), config.getLocalMember().apiPort());
         listener = result.channel();
         return result;
     }
 
     /** Must follow each change of the domain's configuration. It may be called from a callback of the broker. */
     public void onConfigChanged() {
-        context.eventLoop().execute(dispatcher::publishView);
+        threads.stateLoop().execute(dispatcher::publishView);
     }
 
     /** Closes the port and all connections. Setups that have begun continue in the broker. */
@@ -80,6 +113,6 @@ public final class ApiServer implements AutoCloseable {
         }
         dispatcher.close();
         connections.close();
-        context.edgeLoop().execute(edgeConnections::close);
+        threads.edgeLoop().execute(edgeConnections::close);
     }
 }

@@ -3,6 +3,7 @@ package io.bwbroker.node.routes;
 import static io.bwbroker.node.http.Route.Access.OPERATOR;
 
 import com.google.protobuf.Message;
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -11,8 +12,7 @@ import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.node.documents.ConfigRequests;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
@@ -34,6 +34,7 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,11 +44,15 @@ public final class ConfigRoutes {
     /** A change, and the response that follows once it is committed. */
     private record Edit(ConfigChange.Builder change, Response response) {}
 
-    private final ApiContext context;
+    private final String domain;
+    private final BrokerService broker;
+    private final Executor worker;
     private CompletableFuture<Boolean> lastEditAnswered = CompletableFuture.completedFuture(true);
 
-    public ConfigRoutes(ApiContext context) {
-        this.context = context;
+    public ConfigRoutes(String domain, BrokerService broker, Executor worker) {
+        this.domain = domain;
+        this.broker = broker;
+        this.worker = worker;
     }
 
     public void addTo(RouteTable routes) {
@@ -69,12 +74,12 @@ public final class ConfigRoutes {
         routes.add(createEditRoute("PUT", "ca-certificates", ConfigRoutes::setCaCertificates));
     }
 
-    private static Route createRoute(String method, String name, Consumer<Call> handler) {
+    private static Route createRoute(String method, String name, Consumer<ApiCall> handler) {
         return new Route(method, "/v1/domain/" + name, OPERATOR, handler);
     }
 
     /** {@code prepareEdit} runs on a worker thread, since it may compile CEL, parse certificates or load classes. */
-    private Route createEditRoute(String method, String name, Function<Call, Edit> prepareEdit) {
+    private Route createEditRoute(String method, String name, Function<ApiCall, Edit> prepareEdit) {
         return createRoute(
                 method,
                 name,
@@ -82,35 +87,34 @@ public final class ConfigRoutes {
     }
 
     /** One change is in progress at a time, so a burst of them cannot keep signals and Raft from the state thread. */
-    private void enqueueEdit(Call call, Edit edit) {
+    private void enqueueEdit(ApiCall call, Edit edit) {
         CompletableFuture<Boolean> previous = lastEditAnswered;
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         lastEditAnswered = answered;
         call.await(previous, _ -> commitEdit(call, edit, answered));
     }
 
-    private void commitEdit(Call call, Edit edit, CompletableFuture<Boolean> answered) {
+    private void commitEdit(ApiCall call, Edit edit, CompletableFuture<Boolean> answered) {
         ConfigChange change = DescriptorSerials.assignSerial(
-                edit.change().build(), context.broker().getLocalView().getTimeMs());
+                edit.change().build(), broker.getLocalView().getTimeMs());
         call.<DomainConfig>callBroker(
-                callback -> context.broker()
-                        .changeConfig(
-                                call.getCredential().getId(), change, callback.andThen(_ -> answered.complete(true))),
+                callback -> broker.changeConfig(
+                        call.getCredential().getId(), change, callback.andThen(_ -> answered.complete(true))),
                 _ -> call.respond(edit.response()));
     }
 
-    private void sendPart(Call call, Function<DomainConfig, Message> getPart) {
+    private void sendPart(ApiCall call, Function<DomainConfig, Message> getPart) {
         call.read(
                 DomainView::getConfig,
                 config -> runOnWorker(call, () -> describeMessage(getPart.apply(config)), call::respond));
     }
 
-    private <T> void runOnWorker(Call call, Supplier<T> work, Consumer<T> onSuccess) {
-        call.await(CompletableFuture.supplyAsync(work, context.worker()), onSuccess);
+    private <T> void runOnWorker(ApiCall call, Supplier<T> work, Consumer<T> onSuccess) {
+        call.await(CompletableFuture.supplyAsync(work, worker), onSuccess);
     }
 
     private DomainDescriptor exportDescriptor(DomainConfig config) {
-        return DescriptorSerials.exportDescriptor(context.config().domain(), config.getDirectory());
+        return DescriptorSerials.exportDescriptor(domain, config.getDirectory());
     }
 
     /** Stored terms may lack {@code pricing}. They are shown with the prices that they charge, which are 0. */
@@ -120,21 +124,21 @@ public final class ConfigRoutes {
                 .build();
     }
 
-    private static Edit setCapacity(Call call) {
+    private static Edit setCapacity(ApiCall call) {
         LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
         return new Edit(
                 ConfigChange.newBuilder().setSetCapacity(capacity),
                 describeCapacity(capacity.getId(), capacity.getCapacityMbps()));
     }
 
-    private static Edit addLink(Call call) {
+    private static Edit addLink(ApiCall call) {
         AddLink addition = ConfigRequests.parseLink(call.getParameter(), call.getBody());
         return new Edit(
                 ConfigChange.newBuilder().setAddLink(addition),
                 describeCapacity(addition.getLink().getId(), addition.getCapacityMbps()));
     }
 
-    private static Edit addSite(Call call) {
+    private static Edit addSite(ApiCall call) {
         LinkCapacity capacity = ConfigRequests.parseCapacity(call.getParameter(), call.getBody());
         return new Edit(
                 ConfigChange.newBuilder().setAddSite(capacity),
@@ -142,25 +146,25 @@ public final class ConfigRoutes {
     }
 
     /** Validation caches the compiled rules, so the broker's own validation does not stall the state thread. */
-    private static Edit setTerms(Call call) {
+    private static Edit setTerms(ApiCall call) {
         Terms terms = parseMessage(call, Terms.newBuilder()).build();
         ConfigValidator.validateTerms(terms);
         return new Edit(ConfigChange.newBuilder().setSetTerms(terms), describeMessage(terms));
     }
 
-    private static Edit putWindow(Call call) {
+    private static Edit putWindow(ApiCall call) {
         MaintenanceWindow window = ConfigRequests.parseWindow(call.getParameter(), call.getBody());
         return new Edit(
                 ConfigChange.newBuilder().setPutMaintenanceWindow(window),
                 Response.createJson(200, json -> ConfigDocuments.writeWindow(json, window)));
     }
 
-    private static Edit removeWindow(Call call) {
+    private static Edit removeWindow(ApiCall call) {
         String id = call.getParameter();
         return new Edit(ConfigChange.newBuilder().setRemoveMaintenanceWindow(id), describeRemoval(id));
     }
 
-    private static Edit createToken(Call call) {
+    private static Edit createToken(ApiCall call) {
         String token = TokenGenerator.generateToken();
         Credential credential = ConfigRequests.parseCredential(
                         call.getBody(), UUID.randomUUID().toString())
@@ -172,12 +176,12 @@ public final class ConfigRoutes {
         }));
     }
 
-    private static Edit revokeToken(Call call) {
+    private static Edit revokeToken(ApiCall call) {
         String id = call.getParameter();
         return new Edit(ConfigChange.newBuilder().setRevokeCredential(id), describeRemoval(id));
     }
 
-    private static Edit putDescriptor(Call call) {
+    private static Edit putDescriptor(ApiCall call) {
         DomainDescriptor descriptor =
                 parseMessage(call, DomainDescriptor.newBuilder()).build();
         if (!descriptor.getId().equals(call.getParameter())) {
@@ -188,12 +192,12 @@ public final class ConfigRoutes {
         return new Edit(ConfigChange.newBuilder().setPutDescriptor(descriptor), describeMessage(descriptor));
     }
 
-    private static Edit setNodeAddress(Call call) {
+    private static Edit setNodeAddress(ApiCall call) {
         NodeAddress address = ConfigRequests.parseAddress(call.getParameter(), call.getBody());
         return new Edit(ConfigChange.newBuilder().setSetNodeAddress(address), describeMessage(address));
     }
 
-    private static Edit setCaCertificates(Call call) {
+    private static Edit setCaCertificates(ApiCall call) {
         CaCertificates certificates =
                 parseMessage(call, CaCertificates.newBuilder()).build();
         checkCertificates("certificates", certificates.getCertificatesList());
@@ -211,7 +215,7 @@ public final class ConfigRoutes {
         }
     }
 
-    private static <B extends Message.Builder> B parseMessage(Call call, B builder) {
+    private static <B extends Message.Builder> B parseMessage(ApiCall call, B builder) {
         return ProtoJson.parse(new String(call.getBody(), StandardCharsets.UTF_8), builder);
     }
 

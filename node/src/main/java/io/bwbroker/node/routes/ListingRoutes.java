@@ -2,6 +2,7 @@ package io.bwbroker.node.routes;
 
 import static io.bwbroker.node.http.Route.Access.OPERATOR;
 
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
@@ -9,8 +10,7 @@ import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.node.backup.BackupWriter;
 import io.bwbroker.node.documents.ConfigDocuments;
 import io.bwbroker.node.documents.RecordDocuments;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Query;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
@@ -18,6 +18,7 @@ import io.bwbroker.node.http.listing.LineSource;
 import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.listing.RowCursor;
 import io.bwbroker.node.json.Json.FieldWriter;
+import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
@@ -39,11 +40,15 @@ public final class ListingRoutes {
     private static final int DEFAULT_STEP_COUNT = 96;
     private static final int MAX_STEP_COUNT = 2_000;
 
-    private final ApiContext context;
+    private final String domain;
+    private final BrokerService broker;
+    private final Neighbours neighbours;
     private final Listings listings;
 
-    public ListingRoutes(ApiContext context, Listings listings) {
-        this.context = context;
+    public ListingRoutes(String domain, BrokerService broker, Neighbours neighbours, Listings listings) {
+        this.domain = domain;
+        this.broker = broker;
+        this.neighbours = neighbours;
         this.listings = listings;
     }
 
@@ -92,11 +97,11 @@ public final class ListingRoutes {
         addRoute(routes, "backup", this::streamBackup);
     }
 
-    private static void addRoute(RouteTable routes, String name, Consumer<Call> handler, String... queryParameters) {
+    private static void addRoute(RouteTable routes, String name, Consumer<ApiCall> handler, String... queryParameters) {
         routes.add(new Route("GET", "/v1/domain/" + name, OPERATOR, handler).withQueryParameters(queryParameters));
     }
 
-    private void listHolds(Call call) {
+    private void listHolds(ApiCall call) {
         long limit = parseLimit(call);
         runWithLinkFilter(
                 call,
@@ -112,13 +117,13 @@ public final class ListingRoutes {
                                         limit))));
     }
 
-    private void listAllocations(Call call) {
+    private void listAllocations(ApiCall call) {
         runWithLinkFilter(
                 call, filter -> listHistory(call, RowCursor::ofAllocations, filter, RecordDocuments::writeAllocation));
     }
 
     /** A link that the domain does not own is an error, since an empty listing would report it as unused. */
-    private static void runWithLinkFilter(Call call, Consumer<Predicate<Allocation>> listing) {
+    private static void runWithLinkFilter(ApiCall call, Consumer<Predicate<Allocation>> listing) {
         String linkId = call.parseQuery().getString("link");
         if (linkId.isEmpty()) {
             listing.accept(_ -> true);
@@ -133,10 +138,10 @@ public final class ListingRoutes {
         });
     }
 
-    private void listCalendar(Call call) {
+    private void listCalendar(ApiCall call) {
         String linkId = call.getParameter();
         Query query = call.parseQuery();
-        long fromS = query.getTimeS("from", context.broker().getLocalView().getTimeMs() / 1_000);
+        long fromS = query.getTimeS("from", broker.getLocalView().getTimeMs() / 1_000);
         long toS = query.getTimeS("to", fromS + DEFAULT_CALENDAR_SPAN_S);
         int stepCount = (int) query.getInteger("steps", 1, MAX_STEP_COUNT, DEFAULT_STEP_COUNT);
         if (toS <= fromS) {
@@ -152,7 +157,7 @@ public final class ListingRoutes {
                         stepCount));
     }
 
-    private void listTokens(Call call) {
+    private void listTokens(ApiCall call) {
         String callerId = call.getCredential().getId();
         listView(call, view -> view.getConfig().getCredentialsList(), (json, credential) -> {
             ConfigDocuments.writeCredential(json, credential);
@@ -160,49 +165,45 @@ public final class ListingRoutes {
         });
     }
 
-    private void streamBackup(Call call) {
+    private void streamBackup(ApiCall call) {
         call.<Long>callBrokerInline(
-                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                callback -> broker.read(DomainView::getTimeMs, callback),
                 nowMs -> listings.streamStore(
-                        call,
-                        Listings.NDJSON,
-                        snapshot -> new BackupWriter(snapshot, context.config().domain(), nowMs / 1_000)));
+                        call, Listings.NDJSON, snapshot -> new BackupWriter(snapshot, domain, nowMs / 1_000)));
     }
 
-    private void listNeighbours(Call call) {
+    private void listNeighbours(ApiCall call) {
         this.<Map.Entry<String, Boolean>>listView(
-                call,
-                _ -> List.copyOf(new TreeMap<>(context.neighbours().getConnectionStates()).entrySet()),
-                (json, state) -> {
+                call, _ -> List.copyOf(new TreeMap<>(neighbours.getConnectionStates()).entrySet()), (json, state) -> {
                     json.writeStringField("domain", state.getKey());
                     json.writeBooleanField("connected", state.getValue());
                 });
     }
 
-    private <T> void listView(Call call, Function<DomainView, List<T>> query, FieldWriter<T> writer) {
+    private <T> void listView(ApiCall call, Function<DomainView, List<T>> query, FieldWriter<T> writer) {
         long limit = parseLimit(call);
         call.read(query, rows -> streamList(call, rows, writer, limit));
     }
 
-    private <T> void streamList(Call call, List<T> rows, FieldWriter<T> writer, long limit) {
+    private <T> void streamList(ApiCall call, List<T> rows, FieldWriter<T> writer, long limit) {
         listings.streamSource(call, Listings.NDJSON, new LineSource<>(RowCursor.ofList(rows), writer, limit));
     }
 
     private <T> void listSequence(
-            Call call, RowCursor.SeqScan<T> scan, ToLongFunction<T> getSeq, FieldWriter<T> writer) {
+            ApiCall call, RowCursor.SeqScan<T> scan, ToLongFunction<T> getSeq, FieldWriter<T> writer) {
         long afterSeq = call.parseQuery().getInteger("after", Long.MIN_VALUE, Long.MAX_VALUE, 0);
         listHistory(call, (history, _) -> RowCursor.ofSequence(history, scan, getSeq, afterSeq), _ -> true, writer);
     }
 
     /** {@code createCursor} receives the domain's time in seconds. */
     private <T> void listHistory(
-            Call call,
+            ApiCall call,
             BiFunction<History, Long, RowCursor<T>> createCursor,
             Predicate<T> filter,
             FieldWriter<T> writer) {
         long limit = parseLimit(call);
         call.<Long>callBrokerInline(
-                callback -> context.broker().read(DomainView::getTimeMs, callback),
+                callback -> broker.read(DomainView::getTimeMs, callback),
                 nowMs -> listings.streamSnapshot(
                         call,
                         Listings.NDJSON,
@@ -210,7 +211,7 @@ public final class ListingRoutes {
                                 new LineSource<>(createCursor.apply(history, nowMs / 1_000), filter, writer, limit)));
     }
 
-    private static long parseLimit(Call call) {
+    private static long parseLimit(ApiCall call) {
         return call.parseQuery().getInteger("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

@@ -9,9 +9,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.documents.ConfigDocuments;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.ApiCounters;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
@@ -20,11 +18,14 @@ import io.bwbroker.node.json.JsonBody;
 import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.raft.replica.Replica;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that describe the node, its API and the federation, and the transfer of leadership. */
@@ -33,15 +34,22 @@ public final class NodeRoutes {
 
     private static final Field<String> TARGET = Field.ofString("target");
 
-    private final ApiContext context;
-    private final ApiCounters counters;
+    private final NodeConfig config;
+    private final Replica replica;
+    private final Supplier<Scrape> scraper;
+    private final EventLoop stateLoop;
+    private final Executor worker;
     private @Nullable CompletableFuture<Response> metrics;
     private @Nullable CompletableFuture<Response> openApiDocument;
     private @Nullable EncodedDirectory encodedDirectory;
 
-    public NodeRoutes(ApiContext context, ApiCounters counters) {
-        this.context = context;
-        this.counters = counters;
+    public NodeRoutes(
+            NodeConfig config, Replica replica, Supplier<Scrape> scraper, EventLoop stateLoop, Executor worker) {
+        this.config = config;
+        this.replica = replica;
+        this.scraper = scraper;
+        this.stateLoop = stateLoop;
+        this.worker = worker;
     }
 
     public void addTo(RouteTable routes) {
@@ -53,26 +61,26 @@ public final class NodeRoutes {
                 .withoutRepetition());
     }
 
-    private void getStatus(Call call) {
+    private void getStatus(ApiCall call) {
         call.respond(describeStatus(200));
     }
 
     /** Concurrent calls share one scrape, which bounds the work of callers without a token. */
-    private void getMetrics(Call call) {
+    private void getMetrics(ApiCall call) {
         if (metrics == null || metrics.isDone()) {
-            metrics = CompletableFuture.supplyAsync(new Scrape(context, counters)::format, context.worker());
+            metrics = CompletableFuture.supplyAsync(scraper.get()::format, worker);
         }
         call.await(metrics, call::respond);
     }
 
-    private void getOpenApiDocument(Call call) {
+    private void getOpenApiDocument(ApiCall call) {
         if (openApiDocument == null) {
-            openApiDocument = CompletableFuture.supplyAsync(NodeRoutes::readOpenApiDocument, context.worker());
+            openApiDocument = CompletableFuture.supplyAsync(NodeRoutes::readOpenApiDocument, worker);
         }
         call.await(openApiDocument, call::respond);
     }
 
-    private void getDirectory(Call call) {
+    private void getDirectory(ApiCall call) {
         call.read(
                 view -> view.getConfig().getDirectory(),
                 directory -> call.await(encodeDirectory(directory), call::respond));
@@ -84,19 +92,17 @@ public final class NodeRoutes {
                     directory,
                     CompletableFuture.supplyAsync(
                             () -> Response.createJson(200, json -> ConfigDocuments.writeDirectory(json, directory)),
-                            context.worker()));
+                            worker));
         }
         return encodedDirectory.response();
     }
 
-    private void transferLeadership(Call call) {
+    private void transferLeadership(ApiCall call) {
         String target = call.getBody().length == 0
                 ? ""
                 : JsonBody.parse(call.getBody(), TARGET).getOrDefault(TARGET, "");
-        List<String> nodeIds =
-                context.config().members().stream().map(Member::id).toList();
+        List<String> nodeIds = config.members().stream().map(Member::id).toList();
         int targetIndex = nodeIds.indexOf(target);
-        Replica replica = context.replica();
         if (targetIndex < 0 && !target.isEmpty()) {
             throw new InvalidInputException("target", "must be one of " + String.join(", ", nodeIds));
         }
@@ -108,17 +114,13 @@ public final class NodeRoutes {
         } else {
             call.respond(describeStatus(202));
             // The response is flushed first: a follower abandons its forwarded calls when the leader changes.
-            context.eventLoop()
-                    .execute(
-                            targetIndex < 0
-                                    ? replica::transferLeadership
-                                    : () -> replica.transferLeadership(targetIndex));
+            stateLoop.execute(
+                    targetIndex < 0 ? replica::transferLeadership : () -> replica.transferLeadership(targetIndex));
         }
     }
 
     private Response describeStatus(int httpStatus) {
-        NodeConfig config = context.config();
-        Replica.Status status = context.replica().getStatus();
+        Replica.Status status = replica.getStatus();
         return Response.createJson(httpStatus, json -> {
             json.writeStringField("node", config.node());
             json.writeStringField("domain", config.domain());

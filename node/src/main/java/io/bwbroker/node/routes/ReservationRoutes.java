@@ -6,9 +6,8 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.documents.ReservationRequests;
-import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.ApiCounters;
-import io.bwbroker.node.http.Call;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.listing.Listings;
@@ -33,9 +32,9 @@ public final class ReservationRoutes {
     private final ApiCounters counters;
     private final Listings listings;
 
-    public ReservationRoutes(ApiContext context, ApiCounters counters, Listings listings) {
-        this.broker = context.broker();
-        this.domain = context.config().domain();
+    public ReservationRoutes(String domain, BrokerService broker, ApiCounters counters, Listings listings) {
+        this.broker = broker;
+        this.domain = domain;
         this.counters = counters;
         this.listings = listings;
     }
@@ -53,7 +52,7 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
     }
 
-    private void putReservation(Call call) {
+    private void putReservation(ApiCall call) {
         String requestId = call.getParameter();
         ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
         call.<Reservation>callBroker(
@@ -63,7 +62,7 @@ public final class ReservationRoutes {
                 });
     }
 
-    private void putGroup(Call call) {
+    private void putGroup(ApiCall call) {
         String groupId = call.getParameter();
         Map<String, ReservationRequest> requests = ReservationRequests.parseGroup(call.getBody());
         call.<GroupStatus>callBroker(
@@ -73,14 +72,14 @@ public final class ReservationRoutes {
                 });
     }
 
-    private void getGroup(Call call) {
+    private void getGroup(ApiCall call) {
         String groupId = call.getParameter();
         call.<GroupStatus>callBroker(
                 callback -> broker.getGroup(getCustomer(call), groupId, callback),
                 group -> sendGroup(call, 200, group));
     }
 
-    private void getRefund(Call call) {
+    private void getRefund(ApiCall call) {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
@@ -88,7 +87,7 @@ public final class ReservationRoutes {
                         Response.createJson(200, json -> ReservationDocuments.writeCredits(json, reservation))));
     }
 
-    private void sendGroup(Call call, int status, GroupStatus group) {
+    private void sendGroup(ApiCall call, int status, GroupStatus group) {
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
         call.respond(Response.createJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS)));
     }
@@ -101,11 +100,11 @@ public final class ReservationRoutes {
         };
     }
 
-    private void getReservation(Call call) {
+    private void getReservation(ApiCall call) {
         fetchReservation(call, reservation -> sendDocument(call, 200, reservation));
     }
 
-    private void releaseReservation(Call call) {
+    private void releaseReservation(ApiCall call) {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.release(getCustomer(call), requestId, callback),
@@ -121,7 +120,7 @@ public final class ReservationRoutes {
     }
 
     /** A reservation that was confirmed between the two broker calls can now be released. */
-    private void resolveReleaseConflict(Call call, Reservation reservation, Reply.Failure<?> conflict) {
+    private void resolveReleaseConflict(ApiCall call, Reservation reservation, Reply.Failure<?> conflict) {
         if (ReservationDocuments.getOutcome(reservation).equals(ReservationDocuments.CONFIRMED)) {
             call.retry(Response.createProblem(503, conflict.detail()));
         } else {
@@ -129,14 +128,14 @@ public final class ReservationRoutes {
         }
     }
 
-    private void createQuote(Call call) {
+    private void createQuote(ApiCall call) {
         ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
         call.<Reservation>callBroker(
                 callback -> broker.quote(getCustomer(call), request, callback),
                 quote -> call.respond(Response.createJson(200, json -> ReservationDocuments.writeQuote(json, quote))));
     }
 
-    private void listReservations(Call call) {
+    private void listReservations(ApiCall call) {
         ReservationQuery query = ReservationQuery.parse(call.parseQuery());
         String customer = getCustomer(call);
         call.<Long>callBrokerInline(
@@ -147,18 +146,18 @@ public final class ReservationRoutes {
                         history -> new ReservationPage(history, domain, customer, query, nowMs / 1_000)));
     }
 
-    private void fetchReservation(Call call, Consumer<Reservation> onFound) {
+    private void fetchReservation(ApiCall call, Consumer<Reservation> onFound) {
         String requestId = call.getParameter();
         call.callBroker(callback -> broker.getReservation(getCustomer(call), requestId, callback), onFound);
     }
 
-    private void sendDocument(Call call, int status, Reservation reservation) {
+    private void sendDocument(ApiCall call, int status, Reservation reservation) {
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
         call.respond(Response.createJson(
                 status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS)));
     }
 
-    private static String getCustomer(Call call) {
+    private static String getCustomer(ApiCall call) {
         return call.getCredential().getCustomer();
     }
 }

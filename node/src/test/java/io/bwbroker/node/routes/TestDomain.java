@@ -6,7 +6,7 @@ import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfig.Member;
-import io.bwbroker.node.http.ApiContext;
+import io.bwbroker.node.http.ApiThreads;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.node.network.Transports;
@@ -113,17 +113,13 @@ final class TestDomain implements AutoCloseable {
                     directory);
             TestNode node = new TestNode(this, config, bootstrap);
             node.server = new ApiServer(
-                    new ApiContext(
-                            config,
-                            NodeIdentity.load(config),
-                            eventLoop,
-                            edgeLoop,
-                            worker,
-                            node.broker,
-                            node.store,
-                            node,
-                            node,
-                            fatalErrors::add),
+                    config,
+                    NodeIdentity.load(config),
+                    new ApiThreads(eventLoop, edgeLoop, worker, fatalErrors::add),
+                    node.broker,
+                    node.store,
+                    node,
+                    node,
                     limits);
             node.server.bind().sync();
             nodes.add(node);

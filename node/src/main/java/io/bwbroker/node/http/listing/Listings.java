@@ -4,19 +4,21 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.node.http.ApiContext;
-import io.bwbroker.node.http.Call;
+import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Credential;
+import io.bwbroker.raft.storage.ReplicaStore;
 import io.bwbroker.raft.storage.StoreSnapshot;
+import io.netty.channel.EventLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,42 +34,46 @@ public final class Listings {
 
     private record Chunk(byte[] data, boolean last) {}
 
-    private final ApiContext context;
+    private final ReplicaStore store;
+    private final EventLoop stateLoop;
+    private final Executor worker;
     private final ApiLimits limits;
     private final Multiset<String> callers = HashMultiset.create();
 
-    public Listings(ApiContext context, ApiLimits limits) {
-        this.context = context;
+    public Listings(ReplicaStore store, EventLoop stateLoop, Executor worker, ApiLimits limits) {
+        this.store = store;
+        this.stateLoop = stateLoop;
+        this.worker = worker;
         this.limits = limits;
     }
 
     /** Answers {@code call} from a snapshot that is opened at once. {@code createSource} must not throw. */
-    public void streamSnapshot(Call call, CharSequence contentType, Function<History, ChunkSource> createSource) {
+    public void streamSnapshot(ApiCall call, CharSequence contentType, Function<History, ChunkSource> createSource) {
         streamStore(call, contentType, snapshot -> createSource.apply(new History(snapshot)));
     }
 
     /** As {@link #streamSnapshot}, for a source that reads raw rows. */
-    public void streamStore(Call call, CharSequence contentType, Function<StoreSnapshot, ChunkSource> createSource) {
+    public void streamStore(ApiCall call, CharSequence contentType, Function<StoreSnapshot, ChunkSource> createSource) {
         if (admitListing(call)) {
-            StoreSnapshot snapshot = context.store().openSnapshot();
+            StoreSnapshot snapshot = store.openSnapshot();
             new Listing(call, contentType, createSource.apply(snapshot), snapshot).start();
         }
     }
 
-    public void streamSource(Call call, CharSequence contentType, ChunkSource source) {
+    public void streamSource(ApiCall call, CharSequence contentType, ChunkSource source) {
         if (admitListing(call)) {
             new Listing(call, contentType, source, null).start();
         }
     }
 
     /** A customer's tokens count as one caller, and each operator token as its own. */
-    private static String getCaller(Call call) {
+    private static String getCaller(ApiCall call) {
         Credential credential = call.getCredential();
         return credential.getCustomer().isEmpty() ? "operator/" + credential.getId() : credential.getCustomer();
     }
 
     /** A caller may hold as many slots as remain free, and always one, so no set of callers blocks another caller. */
-    private boolean admitListing(Call call) {
+    private boolean admitListing(ApiCall call) {
         int openCount = callers.count(getCaller(call));
         int freeCount = 2 * limits.maxListingCount() - callers.size();
         if (openCount < Math.max(1, freeCount)) {
@@ -78,7 +84,7 @@ public final class Listings {
     }
 
     private final class Listing {
-        private final Call call;
+        private final ApiCall call;
         private final Exchange exchange;
         private final CharSequence contentType;
         private final ChunkSource source;
@@ -88,7 +94,7 @@ public final class Listings {
         private CompletableFuture<Chunk> encoding = CompletableFuture.completedFuture(new Chunk(new byte[0], false));
         private boolean streaming;
 
-        Listing(Call call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
+        Listing(ApiCall call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
             this.call = call;
             this.exchange = call.getExchange();
             this.contentType = source.selectContentType(Objects.toString(exchange.getAccept(), ""), contentType);
@@ -110,7 +116,7 @@ public final class Listings {
                 call.respond(Response.createProblem(503, "the listing took over " + limits.listingTimeoutMs() + " ms"));
                 return;
             }
-            encoding = CompletableFuture.supplyAsync(this::encodeChunk, context.worker());
+            encoding = CompletableFuture.supplyAsync(this::encodeChunk, worker);
             call.await(encoding, this::sendChunk);
         }
 
@@ -157,7 +163,7 @@ public final class Listings {
                             snapshot.close();
                         }
                     },
-                    context.eventLoop());
+                    stateLoop);
         }
     }
 }

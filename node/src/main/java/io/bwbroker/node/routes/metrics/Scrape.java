@@ -3,9 +3,9 @@ package io.bwbroker.node.routes.metrics;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.node.documents.ReservationDocuments;
-import io.bwbroker.node.http.ApiContext;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.StateHeader;
@@ -38,8 +38,9 @@ public final class Scrape {
     private final Map<String, Boolean> connectionStates;
 
     /** Copies the values, on the state thread. */
-    public Scrape(ApiContext context, ApiCounters counters) {
-        identity = context.identity();
+    public Scrape(
+            NodeIdentity identity, DomainView view, Replica replica, Neighbours neighbours, ApiCounters counters) {
+        this.identity = identity;
         responseCounts = new long[counters.responseCountsByStatus.length()];
         Arrays.setAll(responseCounts, counters.responseCountsByStatus::get);
         refusalCounts = Map.copyOf(counters.refusalCounts);
@@ -47,13 +48,12 @@ public final class Scrape {
         confirmedCount = counters.confirmedCount;
         pendingCount = counters.pendingCount;
         durationSumS = counters.durationSumS;
-        DomainView view = context.broker().getLocalView();
         holds = view.listHolds();
         openReservationCount = view.getOpenReservationCount();
         recordCounts = view.getCounts();
-        status = context.replica().getStatus();
-        statistics = context.replica().getStatistics();
-        connectionStates = Map.copyOf(context.neighbours().getConnectionStates());
+        status = replica.getStatus();
+        statistics = replica.getStatistics();
+        connectionStates = Map.copyOf(neighbours.getConnectionStates());
     }
 
     /** Runs on a worker thread, since it reads files and its first call loads the Prometheus client. */

@@ -18,25 +18,25 @@ import org.slf4j.LoggerFactory;
  * A routed request, used on the state thread. It outlives its exchange: a client that cancels stops no setup. A
  * continuation that is passed to this class may throw {@link InvalidInputException}, which becomes the response.
  */
-public final class Call {
+public final class ApiCall {
     /** Calls one method of the broker, and does nothing else that can throw. */
     public interface BrokerInvocation<T> {
         void invoke(Consumer<Reply<T>> callback);
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(Call.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ApiCall.class);
 
     private final Dispatcher dispatcher;
-    private final ApiContext context;
+    private final ApiThreads threads;
     private final Exchange exchange;
     private final RouteTable.Match match;
     private final long startNanos = System.nanoTime();
     private Credential credential = Credential.getDefaultInstance();
     private boolean finished;
 
-    Call(Dispatcher dispatcher, ApiContext context, Exchange exchange, RouteTable.Match match) {
+    ApiCall(Dispatcher dispatcher, ApiThreads threads, Exchange exchange, RouteTable.Match match) {
         this.dispatcher = dispatcher;
-        this.context = context;
+        this.threads = threads;
         this.exchange = exchange;
         this.match = match;
     }
@@ -106,7 +106,7 @@ public final class Call {
 
     public <T> void callBroker(
             BrokerInvocation<T> invocation, Consumer<T> onSuccess, Consumer<Reply.Failure<T>> onFailure) {
-        invokeBroker(invocation, reply -> context.eventLoop().execute(() -> handleReply(reply, onSuccess, onFailure)));
+        invokeBroker(invocation, reply -> threads.stateLoop().execute(() -> handleReply(reply, onSuccess, onFailure)));
     }
 
     /** Runs {@code onSuccess} inside the broker's callback, where it may open a snapshot but not call the broker. */
@@ -116,7 +116,7 @@ public final class Call {
 
     /** Performs a linearizable read. {@code query} must not throw. */
     public <T> void read(Function<DomainView, T> query, Consumer<T> onSuccess) {
-        callBroker(callback -> context.broker().read(query, callback), onSuccess);
+        callBroker(callback -> dispatcher.readView(query, callback), onSuccess);
     }
 
     /** Runs {@code onSuccess} on the state thread. A failure of {@code future} becomes the response. */
@@ -132,7 +132,7 @@ public final class Call {
                                         : error);
                     }
                 },
-                context.eventLoop());
+                threads.stateLoop());
     }
 
     public void fail(Reply.Failure<?> failure) {
@@ -148,7 +148,7 @@ public final class Call {
     public void fail(Throwable error) {
         switch (error) {
             case InvalidInputException invalid -> fail((Reply.Failure<?>) invalid.toReply());
-            case VirtualMachineError _ -> context.fatalErrorHandler().accept(error);
+            case VirtualMachineError _ -> threads.fatalErrorHandler().accept(error);
             default -> {
                 LOG.error(
                         "API call failed: method={} route={}",
@@ -184,7 +184,7 @@ public final class Call {
         try {
             invocation.invoke(callback);
         } catch (RuntimeException | Error violation) {
-            context.fatalErrorHandler().accept(violation);
+            threads.fatalErrorHandler().accept(violation);
         }
     }
 
