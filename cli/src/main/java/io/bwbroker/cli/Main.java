@@ -1,6 +1,7 @@
 package io.bwbroker.cli;
 
 import io.bwbroker.cli.booking.DirectoryCommand;
+import io.bwbroker.cli.booking.ExtendCommand;
 import io.bwbroker.cli.booking.GetCommand;
 import io.bwbroker.cli.booking.ListCommand;
 import io.bwbroker.cli.booking.QuoteCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Command;
             ReserveCommand.class,
             QuoteCommand.class,
             GetCommand.class,
+            ExtendCommand.class,
             ReleaseCommand.class,
             ListCommand.class,
             DirectoryCommand.class,

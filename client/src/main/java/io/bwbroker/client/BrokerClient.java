@@ -1,8 +1,11 @@
 package io.bwbroker.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.Transport.Call;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,9 +37,25 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Returns a confirmed or a refused reservation, never a pending one. */
     public Reservation reserve(String requestId, ReservationRequest request) {
-        HttpResponse<byte[]> response = transport.send(new Call("PUT", createPath(requestId), request, true));
-        return Json.read(
-                response.statusCode() == 409 ? response.body() : transport.requireSuccess(response), Reservation.class);
+        return put(createPath(requestId), request, Reservation.class);
+    }
+
+    /** Confirms all of {@code requestsById} or none, and returns the final outcome. */
+    public Group reserveGroup(String groupId, Map<String, ReservationRequest> requestsById) {
+        List<ObjectNode> members = requestsById.entrySet().stream()
+                .map(member ->
+                        Json.MAPPER.<ObjectNode>valueToTree(member.getValue()).put("request_id", member.getKey()))
+                .toList();
+        return put(createGroupPath(groupId), Map.of("reservations", members), Group.class);
+    }
+
+    public Optional<Group> getGroup(String groupId) {
+        return find(createGroupPath(groupId), Group.class);
+    }
+
+    /** Returns the credits that releasing a confirmed reservation would give now. */
+    public Refund getRefund(String requestId) {
+        return send(Call.get(createPath(requestId) + "/refund"), Refund.class);
     }
 
     /** Reserves {@code duration} after {@code extendedRequestId} or its latest extension, as {@code requestId}. */
@@ -50,10 +69,7 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Returns the reservation, which may be pending, or nothing if the origin has no record of {@code requestId}. */
     public Optional<Reservation> get(String requestId) {
-        HttpResponse<byte[]> response = transport.send(Call.get(createPath(requestId)));
-        return response.statusCode() == 404
-                ? Optional.empty()
-                : Optional.of(Json.read(transport.requireSuccess(response), Reservation.class));
+        return find(createPath(requestId), Reservation.class);
     }
 
     /** Releases the rest of a confirmed reservation, and returns once every domain has done so. */
@@ -140,6 +156,23 @@ public final class BrokerClient implements AutoCloseable {
 
     private <T> T send(Call call, Class<T> responseType) {
         return Json.read(transport.requireSuccess(transport.send(call)), responseType);
+    }
+
+    private <T> T put(String path, Object body, Class<T> responseType) {
+        HttpResponse<byte[]> response = transport.send(new Call("PUT", path, body, true));
+        return Json.read(
+                response.statusCode() == 409 ? response.body() : transport.requireSuccess(response), responseType);
+    }
+
+    private <T> Optional<T> find(String path, Class<T> responseType) {
+        HttpResponse<byte[]> response = transport.send(Call.get(path));
+        return response.statusCode() == 404
+                ? Optional.empty()
+                : Optional.of(Json.read(transport.requireSuccess(response), responseType));
+    }
+
+    private static String createGroupPath(String groupId) {
+        return "/v1/groups/" + Transport.encode(groupId);
     }
 
     private static String createPath(String requestId) {

@@ -1,5 +1,7 @@
 package io.bwbroker.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decision {@code admit} or {@code refuse}
  * @param chargeMicros null unless the reservation is confirmed
+ * @param refundableMicros in a quote, the part of the charge that {@code refundTiers} apply to
  */
-public record Hop(String domain, String decision, @Nullable Long chargeMicros) {}
+public record Hop(
+        String domain,
+        String decision,
+        @Nullable Long chargeMicros,
+        @Nullable Long refundableMicros,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RefundTier> refundTiers) {
+    /** A release at least {@code minNoticeS} before the start refunds {@code refundPercent} of the unused time. */
+    public record RefundTier(long minNoticeS, int refundPercent) {}
+
+    public Hop(String domain, String decision, @Nullable Long chargeMicros) {
+        this(domain, decision, chargeMicros, null, List.of());
+    }
+}

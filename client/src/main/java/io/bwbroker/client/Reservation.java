@@ -2,6 +2,8 @@ package io.bwbroker.client;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param createdAt the billing time of the charges; {@code releasedAt} is that of the credits
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
+ * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
  */
 public record Reservation(
         String reservationId,
@@ -41,7 +44,12 @@ public record Reservation(
         @JsonProperty("extends") @Nullable String extendedRequestId,
         @Nullable String diverseFrom,
         List<String> extensions,
-        List<String> backups) {
+        List<String> backups,
+        @Nullable String replaces,
+        @Nullable String replacedBy,
+        List<String> leftBehind,
+        @Nullable String groupId,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels) {
 
     public enum Outcome {
         @JsonProperty("pending")
@@ -55,6 +63,12 @@ public record Reservation(
     @JsonIgnore
     public boolean isConfirmed() {
         return outcome == Outcome.CONFIRMED;
+    }
+
+    /** Returns whether it is confirmed and no release has begun. It may have ended. */
+    @JsonIgnore
+    public boolean isBooked() {
+        return isConfirmed() && !"releasing".equals(state) && !"released".equals(state);
     }
 
     /** Returns the refund from the domain of {@code hop}, or null until a release has begun. */

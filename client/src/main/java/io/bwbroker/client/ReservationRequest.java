@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a reservation or a quote. Null fields are not sent, and the origin validates the rest. */
@@ -19,7 +20,10 @@ public record ReservationRequest(
         @JsonProperty("extends") @Nullable String extendedRequestId,
         @Nullable String diverseFrom,
         @Nullable List<String> diverseFromPath,
-        @Nullable Boolean protectable) {
+        @Nullable Boolean protectable,
+        @Nullable String replaces,
+        @Nullable Map<String, String> labels,
+        @Nullable Boolean alternatives) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -37,6 +41,31 @@ public record ReservationRequest(
         return builder;
     }
 
+    /** Begins a request that replaces the reservation {@code requestId}, and inherits what it does not set. */
+    public static Builder replacing(String requestId) {
+        return new Builder().replaces(requestId);
+    }
+
+    /** Returns this request for a quote that reports what would fit. */
+    public ReservationRequest withAlternatives() {
+        return new ReservationRequest(
+                source,
+                destination,
+                mbps,
+                durationS,
+                start,
+                end,
+                path,
+                maxPriceMicros,
+                extendedRequestId,
+                diverseFrom,
+                diverseFromPath,
+                protectable,
+                replaces,
+                labels,
+                true);
+    }
+
     /** Each setter takes null for "not set". */
     public static final class Builder {
         private @Nullable String source;
@@ -51,8 +80,37 @@ public record ReservationRequest(
         private @Nullable String diverseFrom;
         private @Nullable List<String> diverseFromPath;
         private boolean protectable;
+        private @Nullable String replaces;
+        private @Nullable Map<String, String> labels;
 
         private Builder() {}
+
+        public Builder source(@Nullable String source) {
+            this.source = source;
+            return this;
+        }
+
+        public Builder destination(@Nullable String destination) {
+            this.destination = destination;
+            return this;
+        }
+
+        public Builder mbps(@Nullable Long mbps) {
+            this.mbps = mbps;
+            return this;
+        }
+
+        /** Releases the reservation {@code requestId} if this request is confirmed, and counts its capacity as free. */
+        public Builder replaces(@Nullable String requestId) {
+            this.replaces = requestId;
+            return this;
+        }
+
+        /** An extension or replacement without labels inherits them. */
+        public Builder labels(@Nullable Map<String, String> labels) {
+            this.labels = labels == null || labels.isEmpty() ? null : Map.copyOf(labels);
+            return this;
+        }
 
         public Builder duration(@Nullable Duration duration) {
             this.durationS = duration == null ? null : duration.toSeconds();
@@ -112,7 +170,10 @@ public record ReservationRequest(
                     extendedRequestId,
                     diverseFrom,
                     diverseFromPath,
-                    protectable ? true : null);
+                    protectable ? true : null,
+                    replaces,
+                    labels,
+                    null);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking;
 
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.text.InvalidValueException;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.FederationClient.OriginResults;
 import io.bwbroker.client.Json;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,6 +24,10 @@ abstract class CustomerCommand implements Callable<Integer> {
 
     /** Names a reservation at its origin. */
     record Reference(String origin, String requestId) {}
+
+    interface Parser<T> {
+        T parse(String text) throws InvalidValueException;
+    }
 
     @Mixin
     private Connection connection = new Connection();
@@ -78,6 +84,22 @@ abstract class CustomerCommand implements Callable<Integer> {
 
     private static String joinReservationIds(List<Reservation> reservations) {
         return reservations.stream().map(Reservation::reservationId).collect(Collectors.joining(", "));
+    }
+
+    static <T> T parseOption(String option, String text, Parser<T> parser) {
+        try {
+            return parser.parse(text);
+        } catch (InvalidValueException failure) {
+            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
+        }
+    }
+
+    final void printReservations(FederationClient federation, Stream<Reservation> reservations, PrintWriter output) {
+        if (json) {
+            reservations.forEach(reservation -> output.println(Json.write(reservation)));
+        } else {
+            new ReservationPrinter(output, federation.getDirectory().currency()).printTable(reservations);
+        }
     }
 
     /** Prints {@code reservation} and returns its exit code. */

@@ -1,10 +1,7 @@
 package io.bwbroker.cli.booking;
 
-import io.bwbroker.cli.support.text.Formats;
-import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.cli.support.text.TimeOptions;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import java.io.PrintWriter;
@@ -37,6 +34,9 @@ public final class ListCommand extends CustomerCommand {
     @Mixin
     private TimeOptions timeOptions = new TimeOptions();
 
+    @Mixin
+    private LabelOptions labelOptions = new LabelOptions();
+
     @Override
     int run(FederationClient federation, PrintWriter output) {
         ReservationFilter filter = new ReservationFilter(
@@ -47,29 +47,10 @@ public final class ListCommand extends CustomerCommand {
                 timeOptions.parseTimeOrDate("--from", from),
                 timeOptions.parseTimeOrDate("--to", to));
         Stream<Reservation> reservations = source != null
-                ? federation.getClient(federation.findOrigin(source)).list(filter)
-                : federation.callAllOrigins(client -> client.list(filter)).values().stream()
+                ? labelOptions.listMatches(federation.getClient(federation.findOrigin(source)), filter)
+                : federation.callAllOrigins(client -> labelOptions.listMatches(client, filter)).values().stream()
                         .flatMap(stream -> stream);
-        if (json) {
-            reservations.forEach(reservation -> output.println(Json.write(reservation)));
-            return 0;
-        }
-        String currency = federation.getDirectory().currency();
-        TextTable table =
-                new TextTable("reservation", "status", "source", "destination", "Gbps", "start", "end", currency);
-        reservations.forEach(reservation -> {
-            Long totalMicros = reservation.totalMicros();
-            table.addRow(
-                    reservation.reservationId(),
-                    ReservationPrinter.describeStatus(reservation),
-                    reservation.source(),
-                    reservation.destination(),
-                    Formats.formatGbps(reservation.mbps()),
-                    reservation.start(),
-                    reservation.end(),
-                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
-        });
-        table.print(output, "");
+        printReservations(federation, reservations, output);
         return 0;
     }
 }

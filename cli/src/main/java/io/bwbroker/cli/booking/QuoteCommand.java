@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 public final class QuoteCommand extends RequestCommand {
     @Override
     int send(FederationClient federation, BrokerClient origin, ReservationRequest request, PrintWriter output) {
-        Quote quote = origin.quote(request);
+        Quote quote = origin.quote(request.withAlternatives());
         if (json) {
             output.println(Json.write(quote));
         } else {

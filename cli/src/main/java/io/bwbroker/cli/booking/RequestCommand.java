@@ -1,7 +1,6 @@
 package io.bwbroker.cli.booking;
 
 import io.bwbroker.cli.support.CommandException;
-import io.bwbroker.cli.support.text.InvalidValueException;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeOptions;
 import io.bwbroker.client.BrokerClient;
@@ -15,10 +14,6 @@ import picocli.CommandLine.Option;
 
 /** Builds a reservation request from options, for {@code reserve} and {@code quote}. */
 abstract class RequestCommand extends CustomerCommand {
-    private interface Parser<T> {
-        T parse(String text) throws InvalidValueException;
-    }
-
     @Option(names = "--source", paramLabel = "SITE", description = "The site that sends the feed.")
     private @Nullable String source;
 
@@ -62,6 +57,15 @@ abstract class RequestCommand extends CustomerCommand {
             description = "Add time after this reservation or its latest extension, on its path.")
     private @Nullable String extended;
 
+    @Option(
+            names = "--replaces",
+            paramLabel = "ID",
+            description = "Change this reservation. Omitted options are inherited, and a refusal leaves it booked.")
+    private @Nullable String replaced;
+
+    @Mixin
+    private LabelOptions labelOptions = new LabelOptions();
+
     @Mixin
     private TimeOptions timeOptions = new TimeOptions();
 
@@ -70,28 +74,37 @@ abstract class RequestCommand extends CustomerCommand {
 
     @Override
     final int run(FederationClient federation, PrintWriter output) {
-        if ((duration == null) == (end == null)) {
+        if (duration == null ? end == null && replaced == null : end != null) {
             throw new CommandException("exactly one of --duration and --end is required");
         }
         String origin;
         ReservationRequest.Builder request;
         if (extended != null) {
-            if (source != null || destination != null || gbps != null) {
-                throw new CommandException("--extends excludes --source, --destination and --gbps");
+            if (source != null || destination != null || gbps != null || replaced != null) {
+                throw new CommandException("--extends excludes --replaces, --source, --destination and --gbps");
             }
             Reference reference = resolveReference(federation, extended);
             origin = reference.origin();
             request = ReservationRequest.extending(reference.requestId());
+        } else if (replaced != null) {
+            Reference reference = resolveReference(federation, replaced);
+            origin = reference.origin();
+            request = ReservationRequest.replacing(reference.requestId())
+                    .source(source)
+                    .destination(destination)
+                    .mbps(gbps == null ? null : parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps));
         } else if (source != null && destination != null && gbps != null) {
             request = ReservationRequest.between(
                     source, destination, parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps));
             origin = federation.findOrigin(source);
         } else {
-            throw new CommandException("--source, --destination and --gbps are required, unless --extends is given");
+            throw new CommandException(
+                    "--source, --destination and --gbps are required, unless --extends or --replaces is given");
         }
         request.start(timeOptions.parseTime("--start", start))
                 .end(timeOptions.parseTime("--end", end))
                 .path(path)
+                .labels(labelOptions.parseLabels())
                 .protectable(protectable);
         if (duration != null) {
             request.duration(parseOption("--duration", duration, Quantities::parseDuration));
@@ -109,13 +122,5 @@ abstract class RequestCommand extends CustomerCommand {
             request.diverseFrom(primary.requestId());
         }
         return send(federation, federation.getClient(origin), request.build(), output);
-    }
-
-    private static <T> T parseOption(String option, String text, Parser<T> parser) {
-        try {
-            return parser.parse(text);
-        } catch (InvalidValueException failure) {
-            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
-        }
     }
 }

@@ -4,15 +4,24 @@ import static io.bwbroker.cli.support.text.Formats.escapeControlCharacters;
 import static io.bwbroker.cli.support.text.Formats.formatGbps;
 
 import io.bwbroker.cli.support.text.Formats;
+import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TextTable;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints reservations and quotes for people, with each carrier's decision and charge. */
@@ -50,6 +59,16 @@ public final class ReservationPrinter {
         printField("time", reservation.start() + " to " + reservation.end());
         printField("extends", reservation.extendedRequestId());
         printField("backup of", reservation.diverseFrom());
+        printField("replaces", reservation.replaces());
+        printField("successor", reservation.replacedBy());
+        printField("group", reservation.groupId());
+        printField("labels", reservation.labels().isEmpty() ? null : Labels.formatLabels(reservation.labels()));
+        printField(
+                "not moved",
+                reservation.leftBehind().isEmpty()
+                        ? null
+                        : String.join(", ", reservation.leftBehind())
+                                + " (still booked as before; replace or release them)");
         printList("extensions", reservation.extensions());
         printList("backups", reservation.backups());
         printField("released", reservation.releasedAt());
@@ -66,6 +85,89 @@ public final class ReservationPrinter {
         output.println(quote.available() ? "available (nothing is held or charged)" : "not available");
         printRoute(quote.path(), quote.refusal());
         printHops(quote.hops(), quote.totalMicros(), null, _ -> null);
+        if (quote.available() && quote.replacedCreditMicros() != null) {
+            printField("credit", formatMoney(quote.replacedCreditMicros()) + " for the replaced reservation");
+            printField("difference", formatMoney(quote.getNetMicros()));
+        }
+        quote.hops().stream()
+                .filter(hop -> quote.available() && hop.refundableMicros() != null)
+                .forEach(hop -> printField("refund", describeRefundTerms(hop)));
+        printField("would fit", quote.alternatives() == null ? null : describeAlternatives(quote.alternatives()));
+    }
+
+    /** If {@code reservation} was refused for capacity, asks {@code origin} what would fit instead of {@code request}. */
+    public void printAlternatives(BrokerClient origin, ReservationRequest request, Reservation reservation) {
+        printField("would fit", findAlternatives(origin, request, reservation.refusal()));
+    }
+
+    /** Returns null unless {@code refusal} is for capacity and {@code origin} answers. */
+    public static @Nullable String findAlternatives(
+            BrokerClient origin, ReservationRequest request, @Nullable Refusal refusal) {
+        if (refusal == null || !refusal.reason().equals("capacity")) {
+            return null;
+        }
+        try {
+            Quote quote = origin.quote(request.withAlternatives());
+            if (quote.available()) {
+                return "this request by itself, under a new request ID";
+            }
+            return quote.alternatives() == null ? null : describeAlternatives(quote.alternatives());
+        } catch (BrokerException _) {
+            // The refusal is final, and must be reported without this advice.
+            return null;
+        }
+    }
+
+    public void printDifference(Reservation replacement, Reservation replaced) {
+        long creditMicros = Objects.requireNonNullElse(replaced.creditMicros(), 0L);
+        printField("credit", formatMoney(creditMicros) + " for " + replaced.requestId());
+        printField("difference", formatMoney(Objects.requireNonNullElse(replacement.totalMicros(), 0L) - creditMicros));
+    }
+
+    public void printTable(Stream<Reservation> reservations) {
+        TextTable table =
+                new TextTable("reservation", "status", "source", "destination", "Gbps", "start", "end", currency);
+        reservations.forEach(reservation -> {
+            Long totalMicros = reservation.totalMicros();
+            table.addRow(
+                    reservation.reservationId(),
+                    describeStatus(reservation),
+                    reservation.source(),
+                    reservation.destination(),
+                    formatGbps(reservation.mbps()),
+                    reservation.start(),
+                    reservation.end(),
+                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
+        });
+        table.print(output, "");
+    }
+
+    private static String describeAlternatives(Quote.Alternatives alternatives) {
+        List<String> options = new ArrayList<>();
+        if (alternatives.maxMbps() > 0) {
+            options.add(formatGbps(alternatives.maxMbps()) + " Gbps at the same time");
+        }
+        Stream.of(alternatives.earlierStart(), alternatives.laterStart())
+                .filter(Objects::nonNull)
+                .forEach(start -> options.add("a start at " + start));
+        return options.isEmpty() ? "no lower bandwidth or other start was found" : String.join(", or ", options);
+    }
+
+    private String describeRefundTerms(Hop hop) {
+        List<String> tiers = hop.refundTiers().stream()
+                .sorted(Comparator.comparingLong(Hop.RefundTier::minNoticeS).reversed())
+                .map(tier -> tier.refundPercent() + "%"
+                        + (tier.minNoticeS() == 0
+                                ? ""
+                                : " with " + Formats.formatDuration(Duration.ofSeconds(tier.minNoticeS())) + " notice"))
+                .toList();
+        boolean complete = hop.refundTiers().stream().anyMatch(tier -> tier.minNoticeS() == 0);
+        return "%s: %s%s of the unused part of %s"
+                .formatted(
+                        hop.domain(),
+                        String.join(", else ", tiers),
+                        complete ? "" : ", else 0%",
+                        formatMoney(hop.refundableMicros()));
     }
 
     private void printRoute(List<String> path, @Nullable Refusal refusal) {

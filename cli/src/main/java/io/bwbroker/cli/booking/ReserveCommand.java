@@ -4,6 +4,7 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.OutcomeUnknownException;
+import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -17,7 +18,18 @@ public final class ReserveCommand extends RequestCommand {
     @Override
     int send(FederationClient federation, BrokerClient origin, ReservationRequest request, PrintWriter output) {
         try {
-            return printReservation(federation, origin.reserve(requestId, request), output);
+            Reservation reservation = origin.reserve(requestId, request);
+            int exitCode = printReservation(federation, reservation, output);
+            if (!json) {
+                ReservationPrinter printer =
+                        new ReservationPrinter(output, federation.getDirectory().currency());
+                printer.printAlternatives(origin, request, reservation);
+                if (reservation.isConfirmed() && request.replaces() != null) {
+                    origin.get(request.replaces())
+                            .ifPresent(replaced -> printer.printDifference(reservation, replaced));
+                }
+            }
+            return exitCode;
         } catch (OutcomeUnknownException failure) {
             throw new CommandException(
                     "the outcome is unknown; repeat this command to learn it. Cause: " + failure.getMessage(), failure);

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             TermsCommand.class,
             MaintenanceCommand.class,
+            CarrierStatementCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
             RestartCommand.class,

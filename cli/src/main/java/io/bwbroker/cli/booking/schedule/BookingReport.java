@@ -14,7 +14,6 @@ import io.bwbroker.client.Reservation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -76,11 +75,14 @@ record BookingReport(List<BookingResult> results, String currency) {
         Map<Outcome, Long> counts =
                 results.stream().collect(groupingBy(BookingResult::outcome, TreeMap::new, counting()));
         long backupCount = results.stream()
-                .filter(result -> !result.requestId().equals(result.row().requestId()))
+                .filter(result -> result.requestId().equals(result.row().getBackupRequestId()))
                 .count();
         output.println("Rows: %s, backups: %s; %s"
                 .formatted(
-                        results.size() - backupCount,
+                        results.stream()
+                                .map(result -> result.row().number())
+                                .distinct()
+                                .count(),
                         backupCount,
                         counts.entrySet().stream()
                                 .map(count ->
@@ -93,7 +95,8 @@ record BookingReport(List<BookingResult> results, String currency) {
         printRefusals(output);
         printErrors(output);
         if (counts.containsKey(Outcome.REFUSED)) {
-            output.println("A refusal is final for its request_id. To try a row again, give it a new one.");
+            output.println(
+                    "A refusal is final for its request_id. To try a row again, give it a new one or use --sync.");
         }
         if (counts.containsKey(Outcome.UNKNOWN) || counts.containsKey(Outcome.NOT_SENT)) {
             output.println("Some rows have no answer. Run the same command again; it books nothing twice.");
@@ -122,12 +125,7 @@ record BookingReport(List<BookingResult> results, String currency) {
     }
 
     private String formatTotal(Predicate<BookingResult> filter) {
-        return Formats.formatMoney(
-                results.stream()
-                        .filter(filter)
-                        .map(result -> BigInteger.valueOf(result.totalMicros()))
-                        .reduce(BigInteger.ZERO, BigInteger::add),
-                currency);
+        return Formats.formatTotal(results.stream().filter(filter).map(BookingResult::totalMicros), currency);
     }
 
     /** Prints the first row with each distinct error. */

@@ -52,11 +52,11 @@ record BookingResult(
         }
     }
 
-    static BookingResult of(ScheduleRow row, Reservation reservation) {
+    static BookingResult of(ScheduleRow row, String requestId, Reservation reservation) {
         boolean released = ExistingBookings.isReleased(reservation);
         return new BookingResult(
                 row,
-                reservation.requestId(),
+                requestId,
                 released ? Outcome.RELEASED : reservation.isConfirmed() ? Outcome.CONFIRMED : Outcome.REFUSED,
                 reservation,
                 reservation.path(),
@@ -64,7 +64,8 @@ record BookingResult(
                 Objects.requireNonNullElse(reservation.totalMicros(), 0L),
                 reservation.refusal(),
                 released
-                        ? reservation.reservationId() + " was released; to book it again, give the row a new request_id"
+                        ? reservation.reservationId()
+                                + " was released; to book it again, give the row a new request_id, or use --sync"
                         : null);
     }
 

@@ -1,5 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.bwbroker.cli.booking.Lineage;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
@@ -8,6 +10,8 @@ import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.ReservationPage;
 import io.bwbroker.core.model.names.Identifiers;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the origins have recorded under a schedule's request IDs. An ID is unique per origin only, so a row whose source
- * has changed can have a reservation at any of them.
+ * has changed can have a reservation at any of them. A feed is a row or its backup. Its first reservation has the feed's
+ * ID, and later ones have revision IDs.
  */
 final class ExistingBookings {
+    /** Has the feed ID of a revision that replaces nothing. */
+    static final String FEED_LABEL = LabelColumns.RESERVED_PREFIX + "feed";
+
+    private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(10);
+
     /** About as many single lookups cost as much as one page of the listing. */
     private static final int LOOKUPS_PER_PAGE = 50;
 
@@ -41,18 +51,76 @@ final class ExistingBookings {
                 .flatMap(row -> Stream.of(row.requestId(), row.getBackupRequestId()))
                 .filter(Identifiers::isValidRequestId)
                 .collect(Collectors.toSet());
-        return new ExistingBookings(federation.tryAllOrigins(origin -> fetchReservations(origin, requestIds)));
+        return new ExistingBookings(federation.tryAllOrigins(origin -> fetchFeeds(origin, requestIds)));
     }
 
+    /** Fetches every reservation, and waits for those that an interrupted run has left pending. */
+    static ExistingBookings fetchAll(FederationClient federation) {
+        return new ExistingBookings(federation.tryAllOrigins(origin -> {
+            Instant deadline = Instant.now().plus(PENDING_TIMEOUT);
+            while (true) {
+                Map<String, Reservation> reservations = origin.list(ReservationFilter.ALL)
+                        .collect(Collectors.toMap(Reservation::requestId, reservation -> reservation));
+                if (Instant.now().isAfter(deadline)
+                        || reservations.values().stream()
+                                .noneMatch(reservation -> reservation.outcome() == Reservation.Outcome.PENDING
+                                        && reservation.labels().containsKey(ScheduleIdentity.LABEL))) {
+                    return reservations;
+                }
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            }
+        }));
+    }
+
+    /** Revision 0 is {@code feedId} itself. */
+    static String createRevisionId(String feedId, int revision) {
+        return revision == 0 ? feedId : Lineage.createRelatedId(feedId, "r" + revision);
+    }
+
+    Map<String, Reservation> getReservations(String origin) {
+        return results.values().getOrDefault(origin, Map.of());
+    }
+
+    Stream<Reservation> streamAll() {
+        return results.values().values().stream().flatMap(reservations -> reservations.values().stream());
+    }
+
+    Lineage getLineage(String origin) {
+        return new Lineage(getReservations(origin)::get);
+    }
+
+    /** Returns the latest reservation of the feed at {@code origin}. A refused change leaves the earlier one. */
     @Nullable
-    Reservation find(String origin, String requestId) {
-        return results.values().getOrDefault(origin, Map.of()).get(requestId);
+    Reservation find(String origin, String feedId) {
+        Reservation current = null;
+        for (int revision = 0; current == null || !current.isBooked(); revision++) {
+            Reservation candidate = getReservations(origin).get(createRevisionId(feedId, revision));
+            if (candidate == null) {
+                break;
+            }
+            if (revision == 0 || feedId.equals(candidate.labels().get(FEED_LABEL))) {
+                current = getLineage(origin).findSuccessor(candidate);
+            }
+        }
+        return current;
     }
 
-    /** Returns the reservations with {@code requestId}, at any origin, that are neither refused nor released. */
-    Stream<Reservation> streamLive(String requestId) {
-        return results.values().values().stream()
-                .flatMap(reservations -> Stream.ofNullable(reservations.get(requestId)))
+    /** Returns the result of {@link #find} at each origin that has one. */
+    Stream<Reservation> streamCurrent(String feedId) {
+        return results.values().keySet().stream().flatMap(origin -> Stream.ofNullable(find(origin, feedId)));
+    }
+
+    /** Returns whether {@code backup} is diverse from the latest reservation of the feed {@code primaryId}. */
+    boolean isBackupOf(Reservation backup, String primaryId) {
+        String origin = backup.getOrigin();
+        Reservation named =
+                backup.diverseFrom() == null ? null : getReservations(origin).get(backup.diverseFrom());
+        return named != null && getLineage(origin).findSuccessor(named).equals(find(origin, primaryId));
+    }
+
+    /** Returns the feed's reservations, at any origin, that are neither refused nor released. */
+    Stream<Reservation> streamLive(String feedId) {
+        return streamCurrent(feedId)
                 .filter(reservation ->
                         reservation.outcome() != Reservation.Outcome.REFUSED && !isReleased(reservation));
     }
@@ -70,6 +138,28 @@ final class ExistingBookings {
 
     static boolean isReleased(Reservation reservation) {
         return "releasing".equals(reservation.state()) || "released".equals(reservation.state());
+    }
+
+    /** Also fetches what follows a reservation that is refused or released: its replacement, and the next revision. */
+    private static Map<String, Reservation> fetchFeeds(BrokerClient origin, Set<String> feedIds) {
+        Map<String, Reservation> reservations = new HashMap<>();
+        Map<String, String> feedIdsByRequestId = feedIds.stream().collect(Collectors.toMap(id -> id, id -> id));
+        for (int revision = 1; !feedIdsByRequestId.isEmpty(); revision++) {
+            Map<String, Reservation> fetched = fetchReservations(origin, feedIdsByRequestId.keySet());
+            reservations.putAll(fetched);
+            Map<String, String> next = new HashMap<>();
+            for (Map.Entry<String, String> entry : feedIdsByRequestId.entrySet()) {
+                Reservation reservation = fetched.get(entry.getKey());
+                if (reservation != null && !reservation.isBooked()) {
+                    next.put(createRevisionId(entry.getValue(), revision), entry.getValue());
+                    if (reservation.replacedBy() != null) {
+                        next.put(reservation.replacedBy(), entry.getValue());
+                    }
+                }
+            }
+            feedIdsByRequestId = next;
+        }
+        return reservations;
     }
 
     /** Reads the listing while that is cheaper than a lookup for each ID, so a long history does not add to the cost. */

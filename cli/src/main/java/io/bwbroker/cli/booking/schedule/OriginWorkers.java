@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Processes rows concurrently, with separate workers for each origin so that a failed origin delays no other. */
@@ -25,23 +26,30 @@ final class OriginWorkers {
      * an origin that is down costs one timeout, and its remaining rows are skipped.
      */
     static void run(List<ScheduleRow> rows, FederationClient federation, BiPredicate<ScheduleRow, BrokerClient> task) {
-        Map<String, Queue<ScheduleRow>> queuesByOrigin = rows.stream()
-                .collect(Collectors.groupingBy(
-                        row -> federation.findOrigin(row.source()),
-                        Collectors.toCollection(ConcurrentLinkedQueue::new)));
+        run(rows, row -> federation.findOrigin(row.source()), federation, task);
+    }
+
+    /** As the method for rows, for any {@code items} with an origin. */
+    static <T> void run(
+            List<T> items,
+            Function<T, String> getOrigin,
+            FederationClient federation,
+            BiPredicate<T, BrokerClient> task) {
+        Map<String, Queue<T>> queuesByOrigin = items.stream()
+                .collect(Collectors.groupingBy(getOrigin, Collectors.toCollection(ConcurrentLinkedQueue::new)));
         List<CompletableFuture<?>> workers = new ArrayList<>();
         queuesByOrigin.forEach((origin, queue) -> {
             BrokerClient client = federation.getClient(origin);
             int workerCount = Math.clamp(
-                    (long) TOTAL_WORKER_COUNT * queue.size() / rows.size(),
+                    (long) TOTAL_WORKER_COUNT * queue.size() / items.size(),
                     MIN_WORKERS_PER_ORIGIN,
                     MAX_WORKERS_PER_ORIGIN);
             for (int index = 0; index < workerCount; index++) {
                 workers.add(CompletableFuture.runAsync(
                         () -> {
-                            ScheduleRow row = queue.poll();
-                            while (row != null && task.test(row, client)) {
-                                row = queue.poll();
+                            T item = queue.poll();
+                            while (item != null && task.test(item, client)) {
+                                item = queue.poll();
                             }
                         },
                         Thread::startVirtualThread));

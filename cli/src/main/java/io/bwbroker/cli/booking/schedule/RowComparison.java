@@ -16,7 +16,9 @@ record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) 
         if (atOtherOrigin.isPresent()) {
             Reservation other = atOtherOrigin.get();
             return Optional.of(createChangedResult(
-                    other, "is booked with " + String.join("; ", row.listDifferences(other)) + "; release it first"));
+                    requestId,
+                    other,
+                    "is booked with " + String.join("; ", row.listDifferences(other)) + "; release it first"));
         }
         Reservation reservation = existing.find(origin, requestId);
         if (reservation == null) {
@@ -36,15 +38,16 @@ record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) 
         if (!differences.isEmpty()) {
             boolean live = existing.streamLive(requestId).findAny().isPresent();
             return Optional.of(createChangedResult(
+                    requestId,
                     reservation,
                     (live ? "is booked with " : "was used with ")
                             + String.join("; ", differences)
-                            + (live ? "; release it and" : ";")
+                            + "; run again with --sync, or" + (live ? " release it and" : "")
                             + " give the row a new request_id"));
         }
         return reservation.outcome() == Reservation.Outcome.PENDING
                 ? Optional.empty()
-                : Optional.of(BookingResult.of(row, reservation));
+                : Optional.of(BookingResult.of(row, requestId, reservation));
     }
 
     /** For a row that asks for no backup, returns a result if its backup is still booked. */
@@ -52,17 +55,18 @@ record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) 
         return existing.streamLive(row.getBackupRequestId())
                 .filter(this::isBackup)
                 .findFirst()
-                .map(backup -> createChangedResult(backup, "is booked, but the row asks for no backup; release it"));
+                .map(backup -> createChangedResult(
+                        row.getBackupRequestId(), backup, "is booked, but the row asks for no backup; release it"));
     }
 
     private boolean isBackup(Reservation reservation) {
-        return row.requestId().equals(reservation.diverseFrom());
+        return existing.isBackupOf(reservation, row.requestId());
     }
 
-    private BookingResult createChangedResult(Reservation reservation, String detail) {
+    private BookingResult createChangedResult(String feedId, Reservation reservation, String detail) {
         return new BookingResult(
                 row,
-                reservation.requestId(),
+                feedId,
                 Outcome.CHANGED,
                 reservation,
                 List.of(),

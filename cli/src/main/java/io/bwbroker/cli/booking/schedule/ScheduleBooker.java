@@ -82,7 +82,11 @@ final class ScheduleBooker {
         }
         ReservationRequest.Builder request = dryRun
                 ? row.createRequest().diverseFromPath(primary.path())
-                : row.createRequest().diverseFrom(row.requestId());
+                : row.createRequest()
+                        .diverseFrom(
+                                primary.reservation() == null
+                                        ? row.requestId()
+                                        : primary.reservation().requestId());
         return sendRequest(origin, row, row.getBackupRequestId(), request, false);
     }
 
@@ -98,7 +102,7 @@ final class ScheduleBooker {
                             row,
                             requestId,
                             origin.quote(request.protectable(protectable).build()))
-                    : BookingResult.of(row, reserveFeed(origin, requestId, request, protectable));
+                    : BookingResult.of(row, requestId, reserveFeed(origin, requestId, request, protectable));
         } catch (RejectedException failure) {
             return BookingResult.of(row, requestId, Outcome.REJECTED, failure.getMessage());
         } catch (BrokerException failure) {

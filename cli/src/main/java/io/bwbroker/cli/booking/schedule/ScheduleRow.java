@@ -3,8 +3,10 @@ package io.bwbroker.cli.booking.schedule;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -17,32 +19,69 @@ record ScheduleRow(
         long mbps,
         Instant start,
         Instant end,
-        boolean backup) {
+        boolean backup,
+        Map<String, String> labels) {
+    /** The longest delay between the arrival of a replacement and a start that counts as "from now". */
+    private static final Duration MAX_SETUP_DELAY = Duration.ofSeconds(1);
+
+    ScheduleRow(
+            long number,
+            String requestId,
+            String source,
+            String destination,
+            long mbps,
+            Instant start,
+            Instant end,
+            boolean backup) {
+        this(number, requestId, source, destination, mbps, start, end, backup, Map.of());
+    }
+
+    ScheduleRow withLabels(Map<String, String> newLabels) {
+        return new ScheduleRow(number, requestId, source, destination, mbps, start, end, backup, newLabels);
+    }
+
     String getBackupRequestId() {
         return requestId + BookCommand.BACKUP_SUFFIX;
     }
 
     /** Returns a phrase such as "gbps 6, not 8" for each value in which {@code reservation} differs from this row. */
     List<String> listDifferences(Reservation reservation) {
+        return describeDifferences(reservation, "%s %s, not %s");
+    }
+
+    /** As {@link #listDifferences}, with phrases such as "gbps 6 -> 8". */
+    List<String> listChanges(Reservation reservation) {
+        return describeDifferences(reservation, "%s %s -> %s");
+    }
+
+    private List<String> describeDifferences(Reservation reservation, String format) {
         return Stream.of(
-                        describeDifference("source", reservation.source(), source),
-                        describeDifference("destination", reservation.destination(), destination),
-                        describeDifference("gbps", Formats.formatGbps(reservation.mbps()), Formats.formatGbps(mbps)),
-                        describeDifference("start", reservation.start(), start),
-                        describeDifference("end", reservation.end(), end))
+                        describeDifference(format, "source", reservation.source(), source),
+                        describeDifference(format, "destination", reservation.destination(), destination),
+                        describeDifference(
+                                format, "gbps", Formats.formatGbps(reservation.mbps()), Formats.formatGbps(mbps)),
+                        describeDifference(
+                                format, "start", isContinuation(reservation) ? start : reservation.start(), start),
+                        describeDifference(format, "end", reservation.end(), end))
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    private static Optional<String> describeDifference(String column, Object recorded, Object expected) {
-        return recorded.equals(expected)
-                ? Optional.empty()
-                : Optional.of(column + " " + recorded + ", not " + expected);
+    /** A feed that was replaced while it ran starts at the time of that change. */
+    private boolean isContinuation(Reservation reservation) {
+        return reservation.replaces() != null
+                && start.isBefore(reservation.start())
+                && !reservation.start().isAfter(reservation.createdAt().plus(MAX_SETUP_DELAY));
+    }
+
+    private static Optional<String> describeDifference(String format, String column, Object recorded, Object expected) {
+        return recorded.equals(expected) ? Optional.empty() : Optional.of(format.formatted(column, recorded, expected));
     }
 
     ReservationRequest.Builder createRequest() {
         return ReservationRequest.between(source, destination, mbps)
                 .start(start)
-                .end(end);
+                .end(end)
+                .labels(labels);
     }
 }

@@ -2,36 +2,48 @@ package io.bwbroker.cli.booking.statement;
 
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.cli.support.text.PeriodOptions.Period;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The charges and credits whose billing time lies in {@code [from, to)}. Thread-safe. */
+/** The charges and credits of a period. Thread-safe. */
 final class Statement {
-    private record Entry(Instant billingTime, String reservationId, String carrier, boolean credit, long micros) {}
+    static final String CARRIER_GROUPING = "carrier";
+    private static final String DATE_GROUPING = "date";
 
-    private final Instant from;
-    private final Instant to;
-    private final boolean itemized;
+    /**
+     * @param byServiceDate dates each charge and credit at the start of its feed instead of its billing time
+     * @param grouping {@code carrier}, {@code date} in {@code zone}, or the name of a label
+     * @param itemized gives a row for each charge and credit instead of one for each group
+     */
+    record Options(Period period, boolean byServiceDate, String grouping, ZoneId zone, boolean itemized) {}
+
+    private record Entry(
+            Instant time, String reservationId, String carrier, String group, boolean credit, long micros) {}
+
+    private final Options options;
     private final List<Entry> entries = new ArrayList<>();
-    private final SortedMap<String, Totals> totalsByCarrier = new TreeMap<>();
+    private final SortedMap<String, Totals> totalsByGroup = new TreeMap<>();
     private final Totals grandTotals = new Totals();
     private int unsettledCount;
 
-    /** An {@code itemized} statement has a row for each charge and credit instead of one for each carrier. */
-    Statement(Instant from, Instant to, boolean itemized) {
-        this.from = from;
-        this.to = to;
-        this.itemized = itemized;
+    Statement(Options options) {
+        this.options = options;
     }
 
     synchronized void add(Reservation reservation) {
@@ -52,13 +64,13 @@ final class Statement {
     }
 
     synchronized void write(Appendable output, String currency) throws IOException {
-        if (itemized) {
+        if (options.itemized()) {
             writeEntries(output, currency);
             return;
         }
         CsvOutput.writeRow(
                 output,
-                "carrier",
+                options.grouping(),
                 "charge_count",
                 "charge_micros",
                 "credit_count",
@@ -66,34 +78,52 @@ final class Statement {
                 "net_micros",
                 "net",
                 "currency");
-        for (var carrier : totalsByCarrier.entrySet()) {
-            carrier.getValue().write(output, carrier.getKey(), currency);
+        for (var group : totalsByGroup.entrySet()) {
+            group.getValue().write(output, group.getKey(), currency);
         }
         grandTotals.write(output, "TOTAL", currency);
     }
 
     private void addEntry(
             @Nullable Instant billingTime, Reservation reservation, Hop hop, boolean credit, @Nullable Long micros) {
-        if (billingTime == null || micros == null || billingTime.isBefore(from) || !billingTime.isBefore(to)) {
+        if (billingTime == null || micros == null) {
             return;
         }
-        Entry entry = new Entry(billingTime, reservation.reservationId(), hop.domain(), credit, micros);
-        if (itemized) {
+        Instant time = options.byServiceDate() ? reservation.start() : billingTime;
+        if (!options.period().contains(time)) {
+            return;
+        }
+        String group = switch (options.grouping()) {
+            case CARRIER_GROUPING -> hop.domain();
+            case DATE_GROUPING -> LocalDate.ofInstant(time, options.zone()).toString();
+            default -> Objects.requireNonNullElse(Labels.findValue(reservation.labels(), options.grouping()), "");
+        };
+        Entry entry = new Entry(time, reservation.reservationId(), hop.domain(), group, credit, micros);
+        if (options.itemized()) {
             entries.add(entry);
         }
-        totalsByCarrier.computeIfAbsent(hop.domain(), _ -> new Totals()).add(entry);
+        totalsByGroup.computeIfAbsent(group, _ -> new Totals()).add(entry);
         grandTotals.add(entry);
     }
 
     private void writeEntries(Appendable output, String currency) throws IOException {
-        CsvOutput.writeRow(
-                output, "billing_time", "reservation_id", "carrier", "kind", "net_micros", "net", "currency");
-        entries.sort(Comparator.comparing(Entry::billingTime).thenComparing(Entry::reservationId));
+        writeEntryRow(
+                output,
+                options.grouping(),
+                options.byServiceDate() ? "service_time" : "billing_time",
+                "reservation_id",
+                "carrier",
+                "kind",
+                "net_micros",
+                "net",
+                "currency");
+        entries.sort(Comparator.comparing(Entry::time).thenComparing(Entry::reservationId));
         for (Entry entry : entries) {
             long netMicros = entry.credit() ? -entry.micros() : entry.micros();
-            CsvOutput.writeRow(
+            writeEntryRow(
                     output,
-                    entry.billingTime(),
+                    entry.group(),
+                    entry.time(),
                     entry.reservationId(),
                     entry.carrier(),
                     entry.credit() ? "credit" : "charge",
@@ -101,6 +131,15 @@ final class Statement {
                     new BigDecimal(Formats.formatAmount(netMicros)),
                     currency);
         }
+    }
+
+    /** Appends {@code group} unless it repeats the column of the carrier. */
+    private void writeEntryRow(Appendable output, String group, Object... cells) throws IOException {
+        CsvOutput.writeRow(
+                output,
+                options.grouping().equals(CARRIER_GROUPING)
+                        ? cells
+                        : Stream.concat(Stream.of(cells), Stream.of(group)).toArray());
     }
 
     private static final class Totals {

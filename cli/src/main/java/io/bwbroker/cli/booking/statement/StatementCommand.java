@@ -1,14 +1,11 @@
 package io.bwbroker.cli.booking.statement;
 
-import static java.util.Objects.requireNonNullElse;
-
+import io.bwbroker.cli.booking.LabelOptions;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.text.PeriodOptions;
-import io.bwbroker.cli.support.text.PeriodOptions.Period;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.ReservationFilter;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,13 +13,25 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "statement", description = "Prints a period's charges and credits per carrier as CSV.")
+@Command(name = "statement", description = "Prints a period's charges and credits by carrier, date or label as CSV.")
 public final class StatementCommand implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
     @Option(names = "--itemized", description = "Print one row for each charge and credit.")
     private boolean itemized;
+
+    @Option(
+            names = "--group-by",
+            paramLabel = "NAME",
+            description = "carrier (the default), date, or the name of a label.")
+    private String grouping = Statement.CARRIER_GROUPING;
+
+    @Option(names = "--by-service-date", description = "Date charges and credits by the start of their feed.")
+    private boolean byServiceDate;
+
+    @Mixin
+    private LabelOptions labelOptions = new LabelOptions();
 
     @Mixin
     private PeriodOptions periodOptions = new PeriodOptions();
@@ -32,15 +41,12 @@ public final class StatementCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Period period = periodOptions.parsePeriod();
-        Statement statement = new Statement(
-                requireNonNullElse(period.start(), Instant.MIN),
-                requireNonNullElse(period.end(), Instant.MAX),
-                itemized);
+        Statement statement = new Statement(new Statement.Options(
+                periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
             // The listing's from and to select by feed time, not by billing time, so every reservation is read.
             federation.callAllOrigins(client -> {
-                client.list(ReservationFilter.ALL).forEach(statement::add);
+                labelOptions.listMatches(client, ReservationFilter.ALL).forEach(statement::add);
                 return statement;
             });
             statement.write(

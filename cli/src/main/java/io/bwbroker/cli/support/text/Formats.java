@@ -2,7 +2,11 @@ package io.bwbroker.cli.support.text;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats quantities exactly and independently of the locale. */
 public final class Formats {
@@ -26,6 +30,20 @@ public final class Formats {
 
     public static String formatMoney(BigInteger micros, String currency) {
         return formatAmount(micros) + " " + escapeControlCharacters(currency);
+    }
+
+    /** Returns the sum of {@code amountsMicros}, in which null counts as 0. */
+    public static String formatTotal(Stream<@Nullable Long> amountsMicros, String currency) {
+        return formatMoney(
+                amountsMicros
+                        .map(micros -> BigInteger.valueOf(micros == null ? 0 : micros))
+                        .reduce(BigInteger.ZERO, BigInteger::add),
+                currency);
+    }
+
+    /** Returns text such as {@code 24h} or {@code 1h30m}. */
+    public static String formatDuration(Duration duration) {
+        return duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
     }
 
     public static String formatGbps(long mbps) {

@@ -2,6 +2,7 @@ package io.bwbroker.cli.support.text;
 
 import io.bwbroker.cli.support.CommandException;
 import java.time.Instant;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -9,7 +10,11 @@ import picocli.CommandLine.Option;
 /** A picocli mixin with the options that select a billing period. */
 public final class PeriodOptions {
     /** The interval {@code [start, end)}. A null bound leaves that side unbounded. */
-    public record Period(@Nullable Instant start, @Nullable Instant end) {}
+    public record Period(@Nullable Instant start, @Nullable Instant end) {
+        public boolean contains(Instant time) {
+            return (start == null || !time.isBefore(start)) && (end == null || time.isBefore(end));
+        }
+    }
 
     @Option(names = "--from", paramLabel = "TIME", description = "The start of the period, as a time or a date.")
     private @Nullable String from;
@@ -19,6 +24,10 @@ public final class PeriodOptions {
 
     @Mixin
     private TimeOptions timeOptions = new TimeOptions();
+
+    public ZoneId getZone() {
+        return timeOptions.getZone();
+    }
 
     public Period parsePeriod() {
         Instant start = timeOptions.parseTimeOrDate("--from", from);

@@ -4,6 +4,7 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.TimeParser.DateOrder;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,6 +21,10 @@ public final class TimeOptions {
             paramLabel = "dmy|mdy|ymd",
             description = "The order of the numbers in a date such as 03/04/2027.")
     private @Nullable DateOrder dateOrder;
+
+    public ZoneId getZone() {
+        return zone == null ? ZoneOffset.UTC : zone;
+    }
 
     public TimeParser createParser() {
         return new TimeParser(zone, dateOrder);

@@ -10,17 +10,13 @@ import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.Reservation;
-import io.bwbroker.lab.LabMain;
 import io.bwbroker.lab.cluster.TestCluster;
 import io.bwbroker.lab.commands.console.MatchDayTopology;
 import io.bwbroker.lab.load.CommandResult;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -226,15 +222,6 @@ class MatchDayIT {
     }
 
     private static CommandResult runCommand(int expectedExitCode, String commandLine) {
-        List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
-        arguments.addAll(List.of("--dir", cluster.getDirectory().toString(), "--timeout", "120"));
-        StringWriter stdout = new StringWriter();
-        StringWriter stderr = new StringWriter();
-        int exitCode = LabMain.createCommandLine()
-                .setOut(new PrintWriter(stdout))
-                .setErr(new PrintWriter(stderr))
-                .execute(arguments.toArray(String[]::new));
-        assertThat(exitCode).as("%s%n%s%s", commandLine, stdout, stderr).isEqualTo(expectedExitCode);
-        return new CommandResult(exitCode, stdout.toString(), stderr.toString());
+        return InProcessCommand.run(cluster, expectedExitCode, commandLine + " --timeout 120");
     }
 }

@@ -1,0 +1,81 @@
+package io.bwbroker.cli.booking.schedule;
+
+import com.google.common.base.CharMatcher;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.core.model.names.Identifiers;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the columns that describe no part of a feed into labels. */
+final class LabelColumns {
+    /** Starts the names of the labels that {@code book} sets itself. */
+    static final String RESERVED_PREFIX = "book.";
+
+    /** A reservation has at most 16 labels, two of which are reserved. */
+    static final int MAX_COUNT = 14;
+
+    static final int MAX_VALUE_BYTES = 256;
+
+    private final Map<String, Integer> indexesByName = new LinkedHashMap<>();
+    private final List<String> ignoredHeadings = new ArrayList<>();
+
+    /** The column {@code priorityHeading} is kept if {@code headings} has too many. */
+    LabelColumns(Table table, List<String> headings, @Nullable String priorityHeading) {
+        String priorityName = Labels.normalizeName(Objects.requireNonNullElse(priorityHeading, ""));
+        for (String heading : headings.stream()
+                .sorted(Comparator.comparing(
+                        heading -> !Labels.normalizeName(heading).equals(priorityName)))
+                .toList()) {
+            String name = Labels.normalizeName(heading);
+            int index = table.header().getRow().cells().indexOf(heading);
+            if (indexesByName.size() < MAX_COUNT
+                    && Identifiers.isValidName(name)
+                    && !name.startsWith(RESERVED_PREFIX)
+                    && !indexesByName.containsKey(name)
+                    && table.rows().stream()
+                            .allMatch(row ->
+                                    getValue(row, index).getBytes(StandardCharsets.UTF_8).length <= MAX_VALUE_BYTES)) {
+                indexesByName.put(name, index);
+            } else {
+                ignoredHeadings.add(heading);
+            }
+        }
+    }
+
+    Set<String> getNames() {
+        return indexesByName.keySet();
+    }
+
+    List<String> getIgnoredHeadings() {
+        return ignoredHeadings;
+    }
+
+    /** Returns {@code rows} with the labels from their cells in {@code table}. An empty cell gives none. */
+    List<ScheduleRow> addLabels(Table table, List<ScheduleRow> rows) {
+        Map<Long, Map<String, String>> labelsByRowNumber =
+                table.rows().stream().collect(Collectors.toMap(Row::number, this::readLabels));
+        return rows.stream()
+                .map(row -> row.withLabels(labelsByRowNumber.getOrDefault(row.number(), Map.of())))
+                .toList();
+    }
+
+    private Map<String, String> readLabels(Row row) {
+        Map<String, String> labels = new HashMap<>();
+        indexesByName.forEach((name, index) -> labels.put(name, getValue(row, index)));
+        labels.values().removeIf(String::isEmpty);
+        return labels;
+    }
+
+    private static String getValue(Row row, int index) {
+        return CharMatcher.javaIsoControl().trimAndCollapseFrom(row.getCell(index), ' ');
+    }
+}
