@@ -27,6 +27,9 @@ final class NodeEnvironment implements BrokerEnvironment {
     private Directory directory = Directory.getDefaultInstance();
     private @Nullable Replica replica;
     private Runnable configListener = () -> {};
+    private long domainTimeMs;
+    /** The monotonic time at which {@code domainTimeMs} was read. */
+    private long domainTimeReadMs = -1;
 
     NodeEnvironment(PeerNetwork peers, NodePlatform platform, EventLoop eventLoop, Executor worker) {
         this.peers = peers;
@@ -58,6 +61,17 @@ final class NodeEnvironment implements BrokerEnvironment {
     @Override
     public long getLocalTimeMs() {
         return platform.getLocalTimeMs();
+    }
+
+    /** Every hold and commit asks, so the clocks of the members are compared only once per millisecond. */
+    @Override
+    public long getDomainTimeMs() {
+        long monotonicMs = getMonotonicMs();
+        if (monotonicMs != domainTimeReadMs) {
+            domainTimeReadMs = monotonicMs;
+            domainTimeMs = BrokerEnvironment.super.getDomainTimeMs();
+        }
+        return domainTimeMs;
     }
 
     @Override

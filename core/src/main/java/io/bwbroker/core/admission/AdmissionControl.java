@@ -1,5 +1,6 @@
 package io.bwbroker.core.admission;
 
+import com.google.common.math.LongMath;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.calendar.LinkRoom;
@@ -14,7 +15,6 @@ import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,7 +30,6 @@ public final class AdmissionControl {
     public static final int MAX_EXCEPTED_NEIGHBOURS = 32;
 
     private static final int DEFAULT_MAX_HOLDS_PER_NEIGHBOUR = 16_384;
-    private static final BigInteger MAX_PRICE_MICROS = BigInteger.valueOf(Limits.MAX_PRICE_MICROS);
 
     private final Terms terms;
     private final Tariff tariff;
@@ -159,7 +158,8 @@ public final class AdmissionControl {
         long startS = allocation.getStartS();
         long endS = allocation.getEndS();
         boolean contended = false;
-        for (String linkId : allocation.getLinksList()) {
+        for (int i = 0; i < allocation.getLinksCount(); i++) {
+            String linkId = allocation.getLinks(i);
             LinkCalendar calendar = calendars.apply(linkId);
             if (!calendar.hasRoom(startS, endS, allocation.getMbps())) {
                 contended = true;
@@ -168,19 +168,18 @@ public final class AdmissionControl {
                 }
             }
         }
-        BigInteger usageMicros =
-                tariff.computeUsageMicros(local.getUpstreamDomain(), allocation.getMbps(), startS, endS);
-        BigInteger priceMicros =
-                usageMicros.add(BigInteger.valueOf(terms.getPricing().getSetupFeeMicros()));
-        if (priceMicros.compareTo(MAX_PRICE_MICROS) > 0) {
-            return new Verdict.Refused(
-                    refuseByRule(local, "max_price", "does not admit a price above " + MAX_PRICE_MICROS + " micros")
-                            .setScope(ratedNeighbours.isEmpty() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
-                            .build());
+        long usageMicros =
+                tariff.computeSaturatedUsageMicros(local.getUpstreamDomain(), allocation.getMbps(), startS, endS);
+        long priceMicros = LongMath.saturatedAdd(usageMicros, terms.getPricing().getSetupFeeMicros());
+        if (priceMicros > Limits.MAX_PRICE_MICROS) {
+            return new Verdict.Refused(refuseByRule(
+                            local, "max_price", "does not admit a price above " + Limits.MAX_PRICE_MICROS + " micros")
+                    .setScope(ratedNeighbours.isEmpty() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
+                    .build());
         }
         Offer offer = Offer.newBuilder()
-                .setPriceMicros(priceMicros.longValueExact())
-                .setUsageMicros(usageMicros.longValueExact())
+                .setPriceMicros(priceMicros)
+                .setUsageMicros(usageMicros)
                 .addAllRefundTiers(terms.getRefundTiersList())
                 .build();
         return new Verdict.Admissible(allocation, offer, contended, null);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
@@ -11,15 +12,33 @@ import io.bwbroker.proto.Refusal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An attempt as one domain on its path sees it.
- *
- * @param key the serialized attempt, which identifies it together with its path and all its parameters
- * @param index the position of this domain in the path
- * @param context what the {@code HOLD}, {@code PROBE} or {@code QUOTE} has said besides
- */
-public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptContext context) {
+/** An attempt as one domain on its path sees it. It is decoded once, and lives as long as the domain works on it. */
+public final class LocalAttempt {
     private static final int MAX_ATTEMPT_BYTES = 10 << 10;
+
+    private final ByteString key;
+    private final Attempt attempt;
+    private final int index;
+    private final AttemptContext context;
+    private final String upstreamDomain;
+    private final String downstreamDomain;
+    private final int downstreamCount;
+    private @Nullable ByteString segmentKey;
+
+    /**
+     * @param key the serialized attempt, which identifies it together with its path and all its parameters
+     * @param index the position of this domain in the path
+     * @param context what the {@code HOLD}, {@code PROBE} or {@code QUOTE} has said besides
+     */
+    public LocalAttempt(ByteString key, Attempt attempt, int index, AttemptContext context) {
+        this.key = key;
+        this.attempt = attempt;
+        this.index = index;
+        this.context = context;
+        downstreamCount = attempt.getDomainsCount() - index - 1;
+        upstreamDomain = index == 0 ? "" : attempt.getDomains(index - 1);
+        downstreamDomain = downstreamCount == 0 ? "" : attempt.getDomains(index + 1);
+    }
 
     /** Returns null unless {@code key} is a well-formed attempt whose path contains {@code domainId}. */
     public static @Nullable LocalAttempt parse(ByteString key, String domainId) {
@@ -28,7 +47,7 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
         }
         try {
             Attempt attempt = Attempt.parseFrom(key);
-            int index = attempt.getDomainsList().indexOf(domainId);
+            int index = findDomainIndex(attempt, domainId);
             return index >= 0 && isWellFormed(attempt)
                     ? new LocalAttempt(key, attempt, index, AttemptContext.getDefaultInstance())
                     : null;
@@ -40,6 +59,30 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
     /** Parses a key that this domain has logged. */
     public static LocalAttempt parseStored(ByteString key, String domainId) {
         return Objects.requireNonNull(parse(key, domainId), "a stored attempt is malformed");
+    }
+
+    public ByteString key() {
+        return key;
+    }
+
+    public Attempt attempt() {
+        return attempt;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public AttemptContext context() {
+        return context;
+    }
+
+    /** Returns the store key of the attempt's segment. */
+    public ByteString getSegmentKey() {
+        if (segmentKey == null) {
+            segmentKey = Table.SEGMENT.createKey(key);
+        }
+        return segmentKey;
     }
 
     public LocalAttempt withContext(AttemptContext newContext) {
@@ -55,7 +98,12 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
     }
 
     public boolean isLast() {
-        return index == attempt.getDomainsCount() - 1;
+        return downstreamCount == 0;
+    }
+
+    /** Returns the number of domains after this one. */
+    public int getDownstreamCount() {
+        return downstreamCount;
     }
 
     public String getDomain() {
@@ -64,12 +112,12 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
 
     /** Returns the empty string at the origin. */
     public String getUpstreamDomain() {
-        return isOrigin() ? "" : attempt.getDomains(index - 1);
+        return upstreamDomain;
     }
 
     /** Returns the empty string in the last domain. */
     public String getDownstreamDomain() {
-        return isLast() ? "" : attempt.getDomains(index + 1);
+        return downstreamDomain;
     }
 
     /** Returns who pays this domain: the upstream domain, or the customer at the origin. */
@@ -109,6 +157,15 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
         return Refusal.newBuilder().setReason(reason).setDomain(getDomain()).setDetail(detail);
     }
 
+    private static int findDomainIndex(Attempt attempt, String domainId) {
+        for (int i = 0; i < attempt.getDomainsCount(); i++) {
+            if (attempt.getDomains(i).equals(domainId)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
     private static boolean isWellFormed(Attempt attempt) {
         int domainCount = attempt.getDomainsCount();
         if (domainCount > Limits.MAX_PATH_DOMAINS || attempt.getLinksCount() != domainCount - 1) {
@@ -117,7 +174,7 @@ public record LocalAttempt(ByteString key, Attempt attempt, int index, AttemptCo
         for (int i = 0; i < domainCount; i++) {
             String domain = attempt.getDomains(i);
             if (!Identifiers.isValidName(domain)
-                    || attempt.getDomainsList().indexOf(domain) != i
+                    || findDomainIndex(attempt, domain) != i
                     || (i > 0 && !Identifiers.isValidName(attempt.getLinks(i - 1)))) {
                 return false;
             }

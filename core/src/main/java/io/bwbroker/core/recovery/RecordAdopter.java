@@ -107,8 +107,8 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
             if (obstacle != null) {
                 return obstacle;
             }
-            hold = context.createHold(
-                            local, allocation.build(), record.receipt().getOffer())
+            hold = context.getDecisions()
+                    .createHold(local, allocation.build(), record.receipt().getOffer())
                     .build();
         }
         adoption.setHold(hold)

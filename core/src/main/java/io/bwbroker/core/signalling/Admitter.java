@@ -3,13 +3,18 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.ClockGuard;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.HoldTable;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Segment;
@@ -18,23 +23,61 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an attempt by the domain's terms, and by the built-in rules that protect its time and its memory. */
-record Admitter(LeaderContext context, OfferSigner signer) {
+record Admitter(
+        DomainState state,
+        LeaderLog log,
+        ClockGuard clockGuard,
+        BrokerEnvironment environment,
+        BrokerOptions options,
+        OfferSigner signer) {
     /** One customer cannot use up its origin's share in a neighbour, and one neighbour cannot use up the domain. */
     private static final int CUSTOMER_SHARE_DIVISOR = 4;
 
     private static final int NEIGHBOUR_SHARE_DIVISOR = 2;
+
+    /** Returns false while the admission rules are being compiled. No attempt may be evaluated until then. */
+    boolean areRulesReady() {
+        return environment.prepareRules(
+                state.getConfig().getMessage().getTerms().getAdmission());
+    }
+
+    /** Returns whether the log has no room for a hold of {@code local}. The heaviest senders are shed first. */
+    boolean isOverloaded(LocalAttempt local) {
+        return log.isBacklogHalfFull()
+                && (log.isBacklogFull() || state.getHolds().exceedsEqualShare(local.getUpstreamDomain()));
+    }
+
+    /** Returns whether the upstream neighbour may have one more hold. */
+    boolean isWithinQuota(LocalAttempt local) {
+        HoldTable.Usage usage = state.getHolds().getUsage(local.getUpstreamDomain());
+        return local.isOrigin()
+                || state.getConfig()
+                        .getAdmission()
+                        .isWithinQuota(
+                                usage.getHoldCount() + 1,
+                                usage.getHeldMbps() + local.attempt().getMbps());
+    }
+
+    /** Racing groups need an order under either policy. */
+    boolean usesPriority(LocalAttempt local) {
+        return local.context().hasSiblings() || options.contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
+    }
+
+    PriceScope getPriceScope(LocalAttempt local) {
+        return state.getConfig().getAdmission().getPriceScope(local);
+    }
 
     Verdict evaluate(LocalAttempt local) {
         Refusal refusal = checkTimes(local);
         if (refusal != null) {
             return new Verdict.Refused(refusal);
         }
-        Segment replaced = ReplacementProofs.findReplacedSegment(local, context.log(), signer);
-        Verdict verdict = context.getConfig()
+        Segment replaced = local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log, signer) : null;
+        Verdict verdict = state.getConfig()
                 .getAdmission()
                 .evaluate(
                         local,
-                        context.state().getHorizonS(),
+                        state.getHorizonS(),
                         replaced == null ? null : replaced.getHold().getAllocation());
         if (!(verdict instanceof Verdict.Admissible admissible)) {
             return verdict;
@@ -44,7 +87,7 @@ record Admitter(LeaderContext context, OfferSigner signer) {
         }
         refusal = checkLiveCounts(local, admissible.allocation());
         if (refusal == null && admissible.contended() && local.context().hasSiblings()) {
-            refusal = new GroupContention(context.state(), local, admissible).findRefusal();
+            refusal = new GroupContention(state, local, admissible).findRefusal();
         }
         return refusal == null ? admissible : new Verdict.Refused(refusal);
     }
@@ -54,7 +97,7 @@ record Admitter(LeaderContext context, OfferSigner signer) {
         return SignalSender.createSignal(type, local)
                 .setMayWait(local.context().hasSiblings()
                         && (!(evaluate(local) instanceof Verdict.Admissible admissible)
-                                || new GroupContention(context.state(), local, admissible).mayWait()))
+                                || new GroupContention(state, local, admissible).mayWait()))
                 .build();
     }
 
@@ -64,7 +107,7 @@ record Admitter(LeaderContext context, OfferSigner signer) {
                 old,
                 allocation,
                 verdict.offer(),
-                context.clockGuard().boundEventTimeS(local.attempt().getArrivalMs() / 1000));
+                clockGuard.boundEventTimeS(local.attempt().getArrivalMs() / 1000));
         Allocation overlap = Allocation.newBuilder()
                 .addAllLinks(allocation.getLinksList().stream()
                         .filter(old.getAllocation().getLinksList()::contains)
@@ -76,7 +119,7 @@ record Admitter(LeaderContext context, OfferSigner signer) {
         // An earlier attempt of the same request may share the load until its ABORT arrives.
         if (overlap.getLinksCount() > 0
                 && overlap.getStartS() < overlap.getEndS()
-                && !context.state().getOverlaps().isShared(replacement.getReplacedSeq())) {
+                && !state.getOverlaps().isShared(replacement.getReplacedSeq())) {
             replacement.setOverlap(overlap);
         }
         return new Verdict.Admissible(
@@ -84,15 +127,14 @@ record Admitter(LeaderContext context, OfferSigner signer) {
                 verdict.offer().toBuilder()
                         .setUsageMicros(verdict.offer().getUsageMicros() - replacement.getCarriedMicros())
                         .build(),
-                !context.state().getLinks().hasRoom(allocation, List.of(replacement.getOverlap())),
+                !state.getLinks().hasRoom(allocation, List.of(replacement.getOverlap())),
                 replacement.build());
     }
 
     /** The arrival time is also the billing time, so this keeps a neighbour from moving a charge to another period. */
     private @Nullable Refusal checkTimes(LocalAttempt local) {
-
         Attempt attempt = local.attempt();
-        long timeS = context.getTimeMs() / 1000;
+        long timeS = environment.getDomainTimeMs() / 1000;
         long skewS = attempt.getArrivalMs() / 1000 - timeS;
         if (!local.isOrigin() && Math.abs(skewS) > ClockGuard.MAX_SKEW_S) {
             return createRefusal(
@@ -109,8 +151,8 @@ record Admitter(LeaderContext context, OfferSigner signer) {
     }
 
     private @Nullable Refusal checkLiveCounts(LocalAttempt local, Allocation allocation) {
-        LiveCounts counts = context.state().getLiveCounts();
-        int domainLimit = context.options().maxLiveReservations();
+        LiveCounts counts = state.getLiveCounts();
+        int domainLimit = options.maxLiveReservations();
         int payerLimit = domainLimit / (local.isOrigin() ? CUSTOMER_SHARE_DIVISOR : NEIGHBOUR_SHARE_DIVISOR);
         if (counts.getPayerCount(allocation) >= payerLimit) {
             return createRefusal(

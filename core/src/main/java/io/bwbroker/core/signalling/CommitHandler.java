@@ -4,7 +4,9 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.LogRecord;
@@ -13,24 +15,25 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The second phase in one domain. */
 record CommitHandler(
-        LeaderContext context,
-        Map<ByteString, Participation> participations,
+        ParticipationTable participations,
+        LeaderLog log,
+        ClockGuard clockGuard,
+        BrokerEnvironment environment,
         SignalSender sender,
         OfferSigner signer,
         ReceiptSealer sealer,
         ReleaseHandler releases) {
     /** {@code offers} starts with this domain's own. */
     void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null && participation.isHolding()) {
             if (offers.getFirst().getMac() != signer.computeMac(participation.hold, offers.subList(1, offers.size()))) {
-                context.environment().logEvent("signal_rejected", local.getReservationId(), "COMMIT with a wrong MAC");
+                sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
             appendCommit(participation, offers, ReceiptSealer.limitSize(receipts), LogRecord.newBuilder());
@@ -50,27 +53,23 @@ record CommitHandler(
         participation.receipts = addOwnReceipt(participation, offers.getFirst().getMac(), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;
-        participation.lastActivityMs = context.getNowMs();
-        participation.entry = context.log()
-                .append(record.setCommit(CommitRecord.newBuilder()
-                        .setHoldSeq(participation.hold.getDecision().getSeq())
-                        .addAllDownstreamOffers(participation.downstreamOffers)
-                        .addAllReceipts(participation.receipts)
-                        .setTimeMs(context.getTimeMs())));
+        participation.lastActivityMs = environment.getMonotonicMs();
+        participation.entry = log.append(record.setCommit(CommitRecord.newBuilder()
+                .setHoldSeq(participation.hold.getDecision().getSeq())
+                .addAllDownstreamOffers(participation.downstreamOffers)
+                .addAllReceipts(participation.receipts)
+                .setTimeMs(environment.getDomainTimeMs())));
         participation.entry.markAwaited();
         if (!record.getReservation().getGroupId().isEmpty()) {
             // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
             participation.holdEntry = participation.entry;
         }
         if (participation.local.attempt().getDomainsCount() > 1) {
-            context.clockGuard().recordAgreement();
+            clockGuard.recordAgreement();
         }
-        if (context.environment().isDebugLogEnabled()) {
-            participation.entry.afterCommit(() -> context.environment()
-                    .logEvent(
-                            "committed",
-                            participation.local.getReservationId(),
-                            "payer " + participation.hold.getPayer()));
+        if (environment.isDebugLogEnabled()) {
+            participation.entry.afterCommit(() -> environment.logEvent(
+                    "committed", participation.local.getReservationId(), "payer " + participation.hold.getPayer()));
         }
     }
 
@@ -100,7 +99,7 @@ record CommitHandler(
     void onCommitted(LocalAttempt local) {
         Participation participation = findCommitted(local);
         if (participation != null) {
-            participations.remove(local.key());
+            participations.remove(local);
             participation.entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
         }
     }
@@ -123,19 +122,18 @@ record CommitHandler(
 
     /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */
     private @Nullable Participation findCommitted(LocalAttempt local) {
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null) {
             return participation.isHolding() ? null : participation;
         }
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local);
         if (segment == null || !segment.hasHold()) {
             return null;
         }
-        participation =
-                new Participation(local, segment.getHold(), context.log().getOpenEntry(), context.getNowMs());
+        participation = participations.add(local, segment.getHold(), log.getOpenEntry());
         participation.downstreamOffers = segment.getDownstreamOffersList();
         participation.receipts = segment.getCommitReceiptsList();
-        participations.put(local.key(), participation);
+
         return participation;
     }
 }

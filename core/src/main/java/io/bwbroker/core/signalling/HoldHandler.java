@@ -2,13 +2,12 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
-import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.state.HoldTable;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -17,19 +16,18 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first phase in one domain: places holds, votes on them, and drops them when the origin aborts. The rule numbers
  * are those of docs/protocol.md.
  */
 final class HoldHandler {
-    private static final long MAX_BACKLOG_BYTES = 8 << 20;
-
-    private final LeaderContext context;
+    private final ParticipationTable participations;
+    private final LeaderLog log;
+    private final DecisionFactory decisions;
+    private final Scheduler scheduler;
     private final Admitter admitter;
-    private final Map<ByteString, Participation> participations;
     private final SignalSender sender;
     private final OfferSigner signer;
     private final RefusalRecorder refusals;
@@ -37,25 +35,26 @@ final class HoldHandler {
     private boolean queueCheckPending;
 
     HoldHandler(
-            LeaderContext context,
-            Map<ByteString, Participation> participations,
+            ParticipationTable participations,
+            LeaderLog log,
+            DecisionFactory decisions,
+            Scheduler scheduler,
+            Admitter admitter,
             SignalSender sender,
             OfferSigner signer,
             RefusalRecorder refusals) {
-        this.context = context;
-        this.admitter = new Admitter(context, signer);
         this.participations = participations;
+        this.log = log;
+        this.decisions = decisions;
+        this.scheduler = scheduler;
+        this.admitter = admitter;
         this.sender = sender;
         this.signer = signer;
         this.refusals = refusals;
     }
 
-    static boolean isOverloaded(LeaderContext context) {
-        return context.log().getBacklogBytes() > MAX_BACKLOG_BYTES;
-    }
-
     void onHold(LocalAttempt local) {
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null) {
             if (participation.isHolding() && !sender.reportIfUnreachable(local)) {
                 forwardHold(participation);
@@ -64,9 +63,9 @@ final class HoldHandler {
             sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.QUEUED, local));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !tryToDecide(local)) {
             // Rule 5 was applied above: a HOLD for an attempt with a tombstone creates nothing.
-            boolean queued = usesPriority(local) && queue.add(local, context.getNowMs());
+            boolean queued = admitter.usesPriority(local) && queue.add(local, scheduler.getNowMs());
             if (queued) {
-                context.scheduler().schedule(ContentionQueue.MAX_WAIT_MS, this::scheduleQueueCheck);
+                scheduler.schedule(ContentionQueue.MAX_WAIT_MS, this::scheduleQueueCheck);
             }
             sender.sendUpstream(
                     local, admitter.createContentionSignal(queued ? Signal.Type.QUEUED : Signal.Type.BUSY, local));
@@ -76,18 +75,17 @@ final class HoldHandler {
     /** Passes the HOLD on without waiting for replication, or votes if the path ends here. */
     void forwardHold(Participation participation) {
         if (participation.local.isLast()) {
-            onHeld(participation.local, List.of());
+            onHeld(participation, List.of());
         } else {
             Signal.Type type = participation.recovering ? Signal.Type.RECOVER : Signal.Type.HOLD;
             sender.sendDownstream(participation.local, createSignal(type, participation.local));
         }
     }
 
-    void onHeld(LocalAttempt local, List<Offer> downstreamOffers) {
-        afterHoldIsCommitted(local, participation -> {
-            participation.revocable = false;
-            sendHeld(local, participation.hold, downstreamOffers);
-        });
+    void onHeld(@Nullable Participation participation, List<Offer> downstreamOffers) {
+        if (participation != null && participation.isHolding()) {
+            answerWhenDurable(participation, downstreamOffers, null);
+        }
     }
 
     void sendHeld(LocalAttempt local, Hold hold, List<Offer> downstreamOffers) {
@@ -103,18 +101,20 @@ final class HoldHandler {
     }
 
     /** Rule 1: the hold stays until the origin aborts. */
-    void onRefused(LocalAttempt local, Refusal refusal) {
-        afterHoldIsCommitted(local, participation -> sender.sendUpstream(local, Signal.Type.REFUSED, refusal));
+    void onRefused(@Nullable Participation participation, Refusal refusal) {
+        if (participation != null && participation.isHolding()) {
+            answerWhenDurable(participation, List.of(), refusal);
+        }
     }
 
     /** Rule 3: relayed even without a hold, which a failover may have lost here but not downstream. */
     void onAbort(LocalAttempt local) {
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null ? !participation.isHolding() : isCommitted(local)) {
-            context.environment().logEvent("signal_rejected", local.getReservationId(), "ABORT of a committed attempt");
+            sender.logRejection(local, "ABORT of a committed attempt");
             return;
         }
-        withdraw(local);
+        dropAttempt(local);
         sendAbort(local);
     }
 
@@ -124,9 +124,9 @@ final class HoldHandler {
     }
 
     /** Drops the hold or the queued HOLD of an attempt that is not committed. */
-    void withdraw(LocalAttempt local) {
+    void dropAttempt(LocalAttempt local) {
         queue.remove(local);
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null) {
             dropHold(participation);
         }
@@ -136,40 +136,36 @@ final class HoldHandler {
     void scheduleQueueCheck() {
         if (!queue.isEmpty() && !queueCheckPending) {
             queueCheckPending = true;
-            context.scheduler().schedule(0, this::checkQueue);
+            scheduler.schedule(0, this::checkQueue);
         }
     }
 
     /** Returns false, having done nothing, if only holds are in the way. */
     private boolean tryToDecide(LocalAttempt local) {
-        if (isOverloaded(context) || !context.areRulesReady()) {
+        if (admitter.isOverloaded(local) || !admitter.areRulesReady()) {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return true;
         }
-        switch (admitter.evaluate(local)) {
-            case Verdict.Refused refused -> refusals.refuse(local, refused.refusal(), Signal.Type.REFUSED);
-            case Verdict.Admissible admissible -> {
-                if (sender.reportIfUnreachable(local)) {
-                    return true;
-                }
-                if (!isWithinQuota(local)) {
-                    sender.sendUpstream(local, Signal.Type.OVERLOADED);
-                    return true;
-                }
-                if (admissible.contended()) {
-                    // A victim may have shared its load with another allocation, so the room is checked again.
-                    return usesPriority(local)
-                            && revokeYoungerHolds(local, admissible.allocation())
-                            && tryToDecide(local);
-                }
-                placeHold(local, admissible);
-            }
+        Verdict verdict = admitter.evaluate(local);
+        if (!(verdict instanceof Verdict.Admissible admissible)) {
+            refusals.refuseAttempt(local, ((Verdict.Refused) verdict).refusal(), Signal.Type.REFUSED);
+        } else if (sender.reportIfUnreachable(local)) {
+            return true;
+        } else if (!admitter.isWithinQuota(local)) {
+            sender.sendUpstream(local, Signal.Type.OVERLOADED);
+        } else if (admissible.contended()) {
+            // A victim may have shared its load with another allocation, so the room is checked again.
+            return admitter.usesPriority(local)
+                    && revokeYoungerHolds(local, admissible.allocation())
+                    && tryToDecide(local);
+        } else {
+            placeHold(local, admissible);
         }
         return true;
     }
 
     private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
-        Hold.Builder builder = context.createHold(local, verdict.allocation(), verdict.offer());
+        Hold.Builder builder = decisions.createHold(local, verdict.allocation(), verdict.offer());
         if (local.hasContext()) {
             builder.setContext(local.context());
         }
@@ -177,35 +173,41 @@ final class HoldHandler {
             builder.setReplacement(verdict.replacement());
         }
         Hold hold = builder.build();
-        PendingEntry entry = context.log().append(LogRecord.newBuilder().setHold(hold));
+        PendingEntry entry = log.append(LogRecord.newBuilder().setHold(hold));
         // The decision of a path of one domain follows at once, in the same entry.
         if (local.attempt().getDomainsCount() > 1) {
             entry.markAwaited();
         }
-        Participation participation = new Participation(local, hold, entry, context.getNowMs());
+        Participation participation = participations.add(local, hold, entry);
         participation.revocable = true;
-        participations.put(local.key(), participation);
+
         forwardHold(participation);
     }
 
     /**
-     * Rule 3: a vote needs this domain's own committed hold. The origin does not wait here, because its decision follows its
+     * Rule 3: a vote needs this domain's own durable hold. The origin does not wait here, because its decision follows its
      * hold in the same log.
      */
-    private void afterHoldIsCommitted(LocalAttempt local, Consumer<Participation> action) {
-        Participation participation = participations.get(local.key());
-        if (participation == null || !participation.isHolding()) {
+    private void answerWhenDurable(
+            Participation participation, List<Offer> downstreamOffers, @Nullable Refusal refusal) {
+        if (participation.local.isOrigin()) {
+            sendAnswer(participation, downstreamOffers, refusal);
+        } else {
+            participation.entry.afterCommit(() -> sendAnswer(participation, downstreamOffers, refusal));
+        }
+    }
+
+    /** Sends {@code HELD} if {@code refusal} is null, and nothing if the hold has ended meanwhile. */
+    private void sendAnswer(Participation participation, List<Offer> downstreamOffers, @Nullable Refusal refusal) {
+        if (participation.removed || !participation.isHolding()) {
             return;
         }
-        if (local.isOrigin()) {
-            action.accept(participation);
-            return;
+        if (refusal == null) {
+            participation.revocable = false;
+            sendHeld(participation.local, participation.hold, downstreamOffers);
+        } else {
+            sender.sendUpstream(participation.local, Signal.Type.REFUSED, refusal);
         }
-        participation.entry.afterCommit(() -> {
-            if (participations.get(local.key()) == participation && participation.isHolding()) {
-                action.accept(participation);
-            }
-        });
     }
 
     /**
@@ -216,9 +218,9 @@ final class HoldHandler {
     private void dropHold(Participation participation) {
         LocalAttempt local = participation.local;
         long holdSeq = participation.hold.getDecision().getSeq();
-        participations.remove(local.key());
+        participations.remove(local);
         if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
-            context.log().append(LogRecord.newBuilder().setAbortHold(holdSeq));
+            log.append(LogRecord.newBuilder().setAbortHold(holdSeq));
         } else {
             refusals.replaceHoldWithTombstone(local, holdSeq);
         }
@@ -227,7 +229,7 @@ final class HoldHandler {
 
     private boolean revokeYoungerHolds(LocalAttempt local, Allocation allocation) {
         List<Participation> victims = ContentionQueue.selectVictims(
-                local, allocation, participations.values(), context.state().getLinks());
+                local, allocation, participations.listAll(), admitter.state().getLinks());
         for (Participation victim : victims) {
             dropHold(victim);
             sender.sendUpstream(victim.local, Signal.Type.BUSY);
@@ -241,7 +243,7 @@ final class HoldHandler {
             // A PROBE under the same key may have left a tombstone meanwhile.
             if (refusals.answerIfResolved(waiter.local(), Signal.Type.REFUSED) || tryToDecide(waiter.local())) {
                 queue.remove(waiter.local());
-            } else if (context.getNowMs() - waiter.enqueuedMs() >= ContentionQueue.MAX_WAIT_MS) {
+            } else if (scheduler.getNowMs() - waiter.enqueuedMs() >= ContentionQueue.MAX_WAIT_MS) {
                 queue.remove(waiter.local());
                 sender.sendUpstream(waiter.local(), Signal.Type.BUSY);
             }
@@ -249,23 +251,7 @@ final class HoldHandler {
     }
 
     private boolean isCommitted(LocalAttempt local) {
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local);
         return segment != null && segment.hasHold();
-    }
-
-    private boolean isWithinQuota(LocalAttempt local) {
-        HoldTable.Usage usage = context.state().getHolds().getUsage(local.getUpstreamDomain());
-        return local.isOrigin()
-                || context.getConfig()
-                        .getAdmission()
-                        .isWithinQuota(
-                                usage.holdCount() + 1,
-                                usage.heldMbps() + local.attempt().getMbps());
-    }
-
-    /** Racing groups need an order under either policy. */
-    private boolean usesPriority(LocalAttempt local) {
-        return local.context().hasSiblings()
-                || context.options().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
     }
 }

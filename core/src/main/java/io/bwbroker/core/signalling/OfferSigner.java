@@ -1,8 +1,5 @@
 package io.bwbroker.core.signalling;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -15,30 +12,29 @@ import java.util.List;
  * key never leaves the domain.
  */
 public final class OfferSigner {
-    private final HashFunction mac;
+    private final SipHasher hasher;
 
     public OfferSigner(StateHeader header) {
-        this.mac = Hashing.sipHash24(header.getMacKeyHigh(), header.getMacKeyLow());
+        this.hasher = new SipHasher(header.getMacKeyHigh(), header.getMacKeyLow());
     }
 
     /** The MAC covers the downstream MACs too, so that upstream cannot have this domain commit and the next one not. */
     public long computeMac(Hold hold, List<Offer> downstreamOffers) {
-        Hasher hasher = mac.newHasher()
-                .putInt(hold.getAttempt().size())
-                .putBytes(hold.getAttempt().asReadOnlyByteBuffer());
-        putOffer(hasher, hold.getOffer());
-        for (Offer offer : downstreamOffers) {
-            putOffer(hasher, offer);
+        hasher.reset().putInt(hold.getAttempt().size()).putBytes(hold.getAttempt());
+        putOffer(hold.getOffer());
+        for (int i = 0; i < downstreamOffers.size(); i++) {
+            putOffer(downstreamOffers.get(i));
         }
-        return hasher.hash().asLong();
+        return hasher.computeHash();
     }
 
-    private static void putOffer(Hasher hasher, Offer offer) {
+    private void putOffer(Offer offer) {
         hasher.putLong(offer.getPriceMicros())
                 .putLong(offer.getUsageMicros())
                 .putLong(offer.getMac())
                 .putInt(offer.getRefundTiersCount());
-        for (RefundTier tier : offer.getRefundTiersList()) {
+        for (int i = 0; i < offer.getRefundTiersCount(); i++) {
+            RefundTier tier = offer.getRefundTiers(i);
             hasher.putLong(tier.getMinNoticeS()).putInt(tier.getRefundPercent());
         }
     }

@@ -40,6 +40,9 @@ final class Participation {
 
     boolean stallReported;
 
+    /** Set by {@link ParticipationTable}, for the actions that wait for an entry. */
+    boolean removed;
+
     Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
         this.local = local;
         this.hold = hold;

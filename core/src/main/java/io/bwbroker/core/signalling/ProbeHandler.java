@@ -5,7 +5,8 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
@@ -25,18 +26,25 @@ final class ProbeHandler {
     /** The answer does not repeat the context in {@code local}. */
     private record Probe(Signal.Type type, LocalAttempt local) {}
 
-    private final LeaderContext context;
+    private final LeaderLog log;
+    private final DecisionFactory decisions;
     private final Admitter admitter;
     private final SignalSender sender;
     private final RefusalRecorder refusals;
     /** The probes that were forwarded, oldest first, so that an answer cannot be made up downstream. */
     private final LinkedHashMap<ByteString, Probe> forwardedProbes = new LinkedHashMap<>();
 
-    ProbeHandler(LeaderContext context, SignalSender sender, OfferSigner signer) {
-        this.context = context;
-        this.admitter = new Admitter(context, signer);
+    ProbeHandler(
+            LeaderLog log,
+            DecisionFactory decisions,
+            Admitter admitter,
+            SignalSender sender,
+            RefusalRecorder refusals) {
+        this.log = log;
+        this.decisions = decisions;
+        this.admitter = admitter;
         this.sender = sender;
-        this.refusals = new RefusalRecorder(context, sender);
+        this.refusals = refusals;
     }
 
     /** {@code type} is {@code PROBE} or {@code QUOTE}. */
@@ -63,11 +71,11 @@ final class ProbeHandler {
     void onProbeRefused(LocalAttempt local, Refusal refusal) {
         if (isForwarded(local, Signal.Type.PROBE)) {
             forwardedProbes.remove(local.key());
-            Decision.Builder decision = context.createDecision(local.getReservationId(), local.getAttemptId(), null)
+            Decision.Builder decision = decisions
+                    .createDecision(local.getReservationId(), local.getAttemptId(), null)
                     .setReason("probe");
-            PendingEntry entry = context.log()
-                    .append(LogRecord.newBuilder()
-                            .setDecision(DecisionRecord.newBuilder().setDecision(decision)));
+            PendingEntry entry = log.append(LogRecord.newBuilder()
+                    .setDecision(DecisionRecord.newBuilder().setDecision(decision)));
             if (local.isOrigin()) {
                 sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal);
             } else {
@@ -106,7 +114,7 @@ final class ProbeHandler {
                                             .build())
                     .addAllOffers(downstreamAnswer.getOffersList());
             if (type == Signal.Type.QUOTE) {
-                answer.addPriceScopes(context.getConfig().getAdmission().getPriceScope(local))
+                answer.addPriceScopes(admitter.getPriceScope(local))
                         .addAllPriceScopes(downstreamAnswer.getPriceScopesList());
             }
             sender.sendUpstream(local, answer.build());
@@ -115,7 +123,7 @@ final class ProbeHandler {
 
     /** Returns null if the probe ends here, having answered it. */
     private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
-        if (!context.areRulesReady()) {
+        if (!admitter.areRulesReady()) {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return null;
         }
@@ -126,10 +134,10 @@ final class ProbeHandler {
             case Verdict.Refused refused -> {
                 if (type == Signal.Type.QUOTE) {
                     sender.sendUpstream(local, Signal.Type.BLOCKED, refused.refusal());
-                } else if (HoldHandler.isOverloaded(context)) {
+                } else if (log.isBacklogFull()) {
                     sender.sendUpstream(local, Signal.Type.OVERLOADED);
                 } else if (!refusals.answerIfResolved(local, Signal.Type.PROBE_REFUSED)) {
-                    refusals.refuse(local, refused.refusal(), Signal.Type.PROBE_REFUSED);
+                    refusals.refuseAttempt(local, refused.refusal(), Signal.Type.PROBE_REFUSED);
                 }
                 return null;
             }

@@ -1,7 +1,6 @@
 package io.bwbroker.core.signalling;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -10,7 +9,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.StateHeader;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +23,12 @@ public final class ReceiptSealer {
     /** Each domain of the longest path seals two release receipts. */
     private static final int MAX_LIST_COUNT = 128;
 
-    private final HashFunction commitTag;
-    private final HashFunction releaseTag;
-    private final HashFunction keyStream;
+    private final SipHasher commitTag;
+    private final SipHasher releaseTag;
+    private final SipHasher keyStream;
 
     public ReceiptSealer(StateHeader header) {
-        HashFunction master = Hashing.sipHash24(header.getMacKeyHigh(), header.getMacKeyLow());
+        SipHasher master = new SipHasher(header.getMacKeyHigh(), header.getMacKeyLow());
         commitTag = deriveKey(master, 0);
         releaseTag = deriveKey(master, 2);
         keyStream = deriveKey(master, 4);
@@ -61,7 +60,7 @@ public final class ReceiptSealer {
     public ByteString sealRelease(ByteString attempt, List<Long> releaseTimesS, List<Long> extraCreditsMicros) {
         return seal(
                 releaseTag,
-                releaseTag.hashBytes(attempt.asReadOnlyByteBuffer()).asLong(),
+                releaseTag.reset().putBytes(attempt).computeHash(),
                 ReleaseReceipt.newBuilder()
                         .addAllReleaseTimesS(releaseTimesS)
                         .addAllExtraCreditsMicros(extraCreditsMicros)
@@ -78,18 +77,12 @@ public final class ReceiptSealer {
                 : ReleaseReceipt.getDefaultInstance();
     }
 
-    private ByteString seal(HashFunction tagFunction, long associatedData, MessageLite receipt) {
+    private ByteString seal(SipHasher tagFunction, long associatedData, MessageLite receipt) {
         byte[] plaintext = receipt.toByteArray();
-        long tag = tagFunction
-                .newHasher()
-                .putLong(associatedData)
-                .putBytes(plaintext)
-                .hash()
-                .asLong();
-        byte[] sealed = ByteBuffer.allocate(Long.BYTES + plaintext.length)
-                .putLong(tag)
-                .put(plaintext)
-                .array();
+        long tag =
+                tagFunction.reset().putLong(associatedData).putBytes(plaintext).computeHash();
+        byte[] sealed = Arrays.copyOf(Longs.toByteArray(tag), Long.BYTES + plaintext.length);
+        System.arraycopy(plaintext, 0, sealed, Long.BYTES, plaintext.length);
         applyKeyStream(tag, sealed);
         return UnsafeByteOperations.unsafeWrap(sealed);
     }
@@ -99,7 +92,7 @@ public final class ReceiptSealer {
             return null;
         }
         byte[] content = sealed.toByteArray();
-        applyKeyStream(ByteBuffer.wrap(content).getLong(), content);
+        applyKeyStream(Longs.fromByteArray(content), content);
         try {
             return parser.parseFrom(content, Long.BYTES, content.length - Long.BYTES);
         } catch (InvalidProtocolBufferException e) {
@@ -110,8 +103,7 @@ public final class ReceiptSealer {
     /** Leaves the tag, which is the first 8 bytes of {@code content}. */
     private void applyKeyStream(long tag, byte[] content) {
         for (int offset = Long.BYTES; offset < content.length; offset += Long.BYTES) {
-            long block =
-                    keyStream.newHasher().putLong(tag).putInt(offset).hash().asLong();
+            long block = keyStream.reset().putLong(tag).putInt(offset).computeHash();
             for (int i = offset; i < Math.min(offset + Long.BYTES, content.length); i++, block >>>= 8) {
                 content[i] ^= (byte) block;
             }
@@ -119,8 +111,9 @@ public final class ReceiptSealer {
     }
 
     /** The input of an offer's MAC is longer than 4 bytes, so no MAC reveals a derived key. */
-    private static HashFunction deriveKey(HashFunction master, int index) {
-        return Hashing.sipHash24(
-                master.hashInt(index).asLong(), master.hashInt(index + 1).asLong());
+    private static SipHasher deriveKey(SipHasher master, int index) {
+        return new SipHasher(
+                master.reset().putInt(index).computeHash(),
+                master.reset().putInt(index + 1).computeHash());
     }
 }

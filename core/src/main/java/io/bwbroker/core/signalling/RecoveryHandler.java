@@ -1,36 +1,29 @@
 package io.bwbroker.core.signalling;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
-import java.util.Map;
 
 /**
  * Rule 8: tells a new leader of the origin whether an attempt that it has inherited can commit. A domain that has not voted
  * gives the attempt up for good, so the answer never waits for capacity, and no deposed leader can obtain the other one.
  */
-record RecoveryHandler(
-        LeaderContext context,
-        Map<ByteString, Participation> participations,
-        SignalSender sender,
-        HoldHandler holds,
-        RefusalRecorder refusals) {
+record RecoveryHandler(ParticipationTable participations, LeaderLog log, HoldHandler holds, RefusalRecorder refusals) {
     void onRecover(LocalAttempt local) {
-        Participation participation = participations.get(local.key());
+        Participation participation = participations.find(local.key());
         if (participation != null && participation.isHolding() && !participation.revocable) {
             participation.recovering = true;
             holds.forwardHold(participation);
             return;
         }
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local);
         if (segment != null && segment.hasHold()) {
             // A COMMIT has arrived, so every hold of the attempt was committed.
             holds.sendHeld(local, segment.getHold(), segment.getDownstreamOffersList());
-        } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !HoldHandler.isOverloaded(context)) {
-            holds.withdraw(local);
-            refusals.fence(local);
+        } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !log.isBacklogFull()) {
+            holds.dropAttempt(local);
+            refusals.fenceAttempt(local);
         }
     }
 }

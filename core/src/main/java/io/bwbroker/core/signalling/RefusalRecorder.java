@@ -1,7 +1,9 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
@@ -9,29 +11,34 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 
 /** Records this domain's refusal of an attempt, once, and answers with it. */
-record RefusalRecorder(LeaderContext context, SignalSender sender) {
+record RefusalRecorder(
+        LeaderLog log,
+        DecisionFactory decisions,
+        SignalSender sender,
+        BrokerEnvironment environment,
+        boolean earlyCrankback) {
     /** Returns true if the attempt has a tombstone. A recorded refusal is then sent again as {@code answerType}. */
     boolean answerIfResolved(LocalAttempt local, Signal.Type answerType) {
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local);
         if (segment != null && segment.hasRefusal()) {
-            context.log().afterAppendedRecords(() -> sender.sendUpstream(local, answerType, segment.getRefusal()));
+            log.afterAppendedRecords(() -> sender.sendUpstream(local, answerType, segment.getRefusal()));
         }
         return segment != null;
     }
 
     /** The attempt has no hold and no tombstone in this domain. */
-    void refuse(LocalAttempt local, Refusal refusal, Signal.Type answerType) {
+    void refuseAttempt(LocalAttempt local, Refusal refusal, Signal.Type answerType) {
         DecisionRecord.Builder record = DecisionRecord.newBuilder()
-                .setDecision(context.createDecision(local.getReservationId(), local.getAttemptId(), refusal));
+                .setDecision(decisions.createDecision(local.getReservationId(), local.getAttemptId(), refusal));
         appendTombstone(local, record, refusal, answerType);
-        if (context.options().earlyCrankback()) {
+        if (earlyCrankback) {
             sender.sendUpstream(local, Signal.Type.BLOCKED, refusal);
         }
-        context.environment().logEvent("refused", local.getReservationId(), refusal.getDetail());
+        environment.logEvent("refused", local.getReservationId(), refusal.getDetail());
     }
 
-    /** As {@link #refuse}, but without a decision: the origin tries again, and the customer never sees this refusal. */
-    void fence(LocalAttempt local) {
+    /** As {@link #refuseAttempt}, but without a decision: the origin tries again, and the customer never sees this refusal. */
+    void fenceAttempt(LocalAttempt local) {
         Refusal refusal = local.createRefusal(Refusal.Reason.TIMEOUT, "the origin changed its leader before this vote")
                 .build();
         appendTombstone(local, DecisionRecord.newBuilder(), refusal, Signal.Type.REFUSED);
@@ -39,18 +46,16 @@ record RefusalRecorder(LeaderContext context, SignalSender sender) {
 
     /** Drops the hold in the same record, and sends no answer. */
     void replaceHoldWithTombstone(LocalAttempt local, long holdSeq) {
-        context.log()
-                .append(LogRecord.newBuilder()
-                        .setDecision(DecisionRecord.newBuilder()
-                                .setAttempt(local.key())
-                                .setAbortedHoldSeq(holdSeq)
-                                .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted"))));
+        log.append(LogRecord.newBuilder()
+                .setDecision(DecisionRecord.newBuilder()
+                        .setAttempt(local.key())
+                        .setAbortedHoldSeq(holdSeq)
+                        .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted"))));
     }
 
     private void appendTombstone(
             LocalAttempt local, DecisionRecord.Builder record, Refusal refusal, Signal.Type answerType) {
-        context.log()
-                .append(LogRecord.newBuilder()
+        log.append(LogRecord.newBuilder()
                         .setDecision(record.setAttempt(local.key()).setRefusal(refusal)))
                 .afterCommit(() -> sender.sendUpstream(local, answerType, refusal));
     }

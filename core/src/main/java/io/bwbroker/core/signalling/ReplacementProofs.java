@@ -1,6 +1,5 @@
 package io.bwbroker.core.signalling;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.LeaderLog;
@@ -44,8 +43,6 @@ public final class ReplacementProofs {
     }
 
     private static long computeProof(long offerMac, ByteString attempt) {
-        return Hashing.sipHash24(offerMac, ~offerMac)
-                .hashBytes(attempt.asReadOnlyByteBuffer())
-                .asLong();
+        return new SipHasher(offerMac, ~offerMac).reset().putBytes(attempt).computeHash();
     }
 }

@@ -1,29 +1,36 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Sends signals along the path of an attempt, and knows which neighbours are down. */
 final class SignalSender {
     /** A neighbour without a session is presumed to be electing a leader for this long. */
     static final long FAILOVER_GRACE_MS = 300;
 
-    private final LeaderContext context;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final OriginListener origin;
     private final long leadershipStartMs;
     private final Set<String> connectedNeighbours = new HashSet<>();
     private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
 
-    SignalSender(LeaderContext context, OriginListener origin) {
-        this.context = context;
+    SignalSender(LeaderLog log, Scheduler scheduler, BrokerEnvironment environment, OriginListener origin) {
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.origin = origin;
-        this.leadershipStartMs = context.getNowMs();
+        this.leadershipStartMs = environment.getMonotonicMs();
     }
 
     static Signal.Builder createSignal(Signal.Type type, LocalAttempt local) {
@@ -42,23 +49,23 @@ final class SignalSender {
 
     void sendUpstream(LocalAttempt local, Signal signal) {
         if (local.isOrigin()) {
-            context.scheduler().enqueue(() -> origin.onUpstreamSignal(signal));
+            scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
         } else {
-            context.environment().sendSignal(local.getUpstreamDomain(), signal);
+            environment.sendSignal(local.getUpstreamDomain(), signal);
         }
     }
 
     /** Does nothing in the last domain. */
     void sendDownstream(LocalAttempt local, Signal.Builder signal) {
         if (!local.isLast()) {
-            context.environment().sendSignal(local.getDownstreamDomain(), signal.build());
+            environment.sendSignal(local.getDownstreamDomain(), signal.build());
         }
     }
 
     /** Sends what the origin has decided: there once the appended records are committed, and elsewhere at once. */
     void sendDownstreamAfterOriginCommit(LocalAttempt local, Signal.Builder signal) {
         if (local.isOrigin()) {
-            context.log().afterAppendedRecords(() -> sendDownstream(local, signal));
+            log.afterAppendedRecords(() -> sendDownstream(local, signal));
         } else {
             sendDownstream(local, signal);
         }
@@ -69,7 +76,7 @@ final class SignalSender {
         String next = local.getDownstreamDomain();
         if (local.isLast()
                 || connectedNeighbours.contains(next)
-                || context.getNowMs() - disconnectionTimesMs.getOrDefault(next, leadershipStartMs)
+                || environment.getMonotonicMs() - disconnectionTimesMs.getOrDefault(next, leadershipStartMs)
                         < FAILOVER_GRACE_MS) {
             return false;
         }
@@ -82,13 +89,18 @@ final class SignalSender {
         return true;
     }
 
+    /** Reports a signal that gets no answer. {@code local} is null if its attempt is malformed. */
+    void logRejection(@Nullable LocalAttempt local, String detail) {
+        environment.logEvent("signal_rejected", local == null ? "" : local.getReservationId(), detail);
+    }
+
     void markConnected(String domainId) {
         connectedNeighbours.add(domainId);
     }
 
     void markDisconnected(String domainId) {
         if (connectedNeighbours.remove(domainId)) {
-            disconnectionTimesMs.put(domainId, context.getNowMs());
+            disconnectionTimesMs.put(domainId, environment.getMonotonicMs());
         }
     }
 }

@@ -28,10 +28,10 @@ public final class SignalValidator {
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
             return "the sender is not at that position of the path";
         }
-        if (signal.getContext().getSerializedSize() > MAX_CONTEXT_BYTES) {
+        if (signal.hasContext() && signal.getContext().getSerializedSize() > MAX_CONTEXT_BYTES) {
             return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes";
         }
-        int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
+        int downstreamCount = local.getDownstreamCount();
         return switch (signal.getType()) {
             case HELD -> findOfferProblem(signal, downstreamCount);
             case CLEAR ->
@@ -66,7 +66,8 @@ public final class SignalValidator {
         if (signal.getOffersCount() != expectedCount) {
             return "offerCount=" + signal.getOffersCount() + " differs from expectedCount=" + expectedCount;
         }
-        for (Offer offer : signal.getOffersList()) {
+        for (int offerIndex = 0; offerIndex < expectedCount; offerIndex++) {
+            Offer offer = signal.getOffers(offerIndex);
             if (offer.getUsageMicros() < 0
                     || offer.getReplacementCreditMicros() < 0
                     || offer.getReplacementCreditMicros() > offer.getPriceMicros()
@@ -75,7 +76,8 @@ public final class SignalValidator {
                     || offer.getRefundTiersCount() > Limits.MAX_REFUND_TIERS) {
                 return "an offer is out of range";
             }
-            for (RefundTier tier : offer.getRefundTiersList()) {
+            for (int tierIndex = 0; tierIndex < offer.getRefundTiersCount(); tierIndex++) {
+                RefundTier tier = offer.getRefundTiers(tierIndex);
                 if (tier.getRefundPercent() < 0 || tier.getRefundPercent() > 100) {
                     return "refund_percent=" + tier.getRefundPercent() + " is out of range";
                 }

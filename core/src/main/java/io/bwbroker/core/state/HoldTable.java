@@ -10,12 +10,25 @@ import java.util.Map;
 /** The unresolved holds of a domain, and their totals for each upstream neighbour. */
 public final class HoldTable {
     /** What one neighbour holds. */
-    public record Usage(int holdCount, long heldMbps) {}
+    public static final class Usage {
+        private int holdCount;
+        private long heldMbps;
 
-    private static final Usage NO_USAGE = new Usage(0, 0);
+        public int getHoldCount() {
+            return holdCount;
+        }
+
+        public long getHeldMbps() {
+            return heldMbps;
+        }
+    }
+
+    private static final Usage NO_USAGE = new Usage();
 
     private final Map<Long, Hold> holdsBySeq = new LinkedHashMap<>();
     private final Map<String, Usage> usageByNeighbour = new HashMap<>();
+    /** The domain itself counts as the neighbour of the holds that it originates. */
+    private int holdingNeighbourCount;
 
     public Collection<Hold> getHolds() {
         return Collections.unmodifiableCollection(holdsBySeq.values());
@@ -23,6 +36,11 @@ public final class HoldTable {
 
     public Usage getUsage(String upstreamDomain) {
         return usageByNeighbour.getOrDefault(upstreamDomain, NO_USAGE);
+    }
+
+    /** Returns whether {@code upstreamDomain} has more than an equal share of the holds, one share being left for a new sender. */
+    public boolean exceedsEqualShare(String upstreamDomain) {
+        return getUsage(upstreamDomain).holdCount > holdsBySeq.size() / (holdingNeighbourCount + 1);
     }
 
     void add(Hold hold) {
@@ -44,11 +62,13 @@ public final class HoldTable {
     }
 
     private void addUsage(Hold hold, int sign) {
-        Usage usage = getUsage(hold.getUpstreamDomain());
-        usageByNeighbour.put(
-                hold.getUpstreamDomain(),
-                new Usage(
-                        usage.holdCount + sign,
-                        usage.heldMbps + sign * hold.getAllocation().getMbps()));
+        Usage usage = usageByNeighbour.get(hold.getUpstreamDomain());
+        if (usage == null) {
+            usage = new Usage();
+            usageByNeighbour.put(hold.getUpstreamDomain(), usage);
+        }
+        holdingNeighbourCount += Integer.signum(usage.holdCount + sign) - Integer.signum(usage.holdCount);
+        usage.holdCount += sign;
+        usage.heldMbps += sign * hold.getAllocation().getMbps();
     }
 }

@@ -3,6 +3,7 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -27,6 +28,7 @@ public final class LeaderLog {
     public static final int MAX_ATOMIC_BYTES = 3 << 20;
 
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
+    private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
     private final DomainState state;
     private final KeyValueStore store;
@@ -97,14 +99,22 @@ public final class LeaderLog {
         return find(Table.SEGMENT.createKey(attempt), Segment.parser());
     }
 
+    public @Nullable Segment findSegment(LocalAttempt local) {
+        return find(local.getSegmentKey(), Segment.parser());
+    }
+
     public @Nullable Reservation findReservation(ByteString reservationKey) {
         Reservation open = state.findOpenReservation(reservationKey);
         return open != null ? open : find(reservationKey, Reservation.parser());
     }
 
-    /** Returns the size of the records that are appended and not committed. */
-    public long getBacklogBytes() {
-        return backlogBytes;
+    /** Returns whether so many records await replication that the domain must start no new work. */
+    public boolean isBacklogFull() {
+        return backlogBytes > MAX_BACKLOG_BYTES;
+    }
+
+    public boolean isBacklogHalfFull() {
+        return backlogBytes > MAX_BACKLOG_BYTES / 2;
     }
 
     public Urgency getUrgency() {

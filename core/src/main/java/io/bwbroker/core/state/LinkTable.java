@@ -61,7 +61,8 @@ public final class LinkTable {
 
     /** Enforces the first promise: committed plus held load never exceeds a capacity. */
     void checkRoom(Allocation allocation) {
-        for (String linkId : allocation.getLinksList()) {
+        for (int i = 0; i < allocation.getLinksCount(); i++) {
+            String linkId = allocation.getLinks(i);
             if (!getCalendar(linkId).hasRoom(allocation.getStartS(), allocation.getEndS(), allocation.getMbps())) {
                 long freeMbps = getFreeMbps(linkId, allocation);
                 throw new IllegalStateException("mbps=" + allocation.getMbps() + " of " + allocation.getReservationId()

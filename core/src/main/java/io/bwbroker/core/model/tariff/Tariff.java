@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.tariff;
 
+import com.google.common.math.LongMath;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 public final class Tariff {
     private static final int SECONDS_PER_DAY = 86_400;
     /** Mbps-seconds in one Gbps-hour. */
-    private static final BigInteger PRICE_DIVISOR = BigInteger.valueOf(3_600_000);
+    private static final long PRICE_DIVISOR = 3_600_000;
 
     /** Covers the whole day if {@code fromS} equals {@code toS}. */
     private record DailyRate(String neighbour, int fromS, int toS, long microsPerGbpsHour) {
@@ -108,9 +109,18 @@ public final class Tariff {
                 rates.isEmpty() ? multiply(baseRate, endS - startS) : sumRateSeconds(upstreamDomain, startS, endS);
         return rateSeconds
                 .multiply(BigInteger.valueOf(mbps))
-                .add(PRICE_DIVISOR)
-                .subtract(BigInteger.ONE)
-                .divide(PRICE_DIVISOR);
+                .add(BigInteger.valueOf(PRICE_DIVISOR - 1))
+                .divide(BigInteger.valueOf(PRICE_DIVISOR));
+    }
+
+    /** As {@link #computeUsageMicros}, but at most {@code Long.MAX_VALUE}. A flat rate usually needs no {@code BigInteger}. */
+    public long computeSaturatedUsageMicros(String upstreamDomain, long mbps, long startS, long endS) {
+        long product = LongMath.saturatedMultiply(LongMath.saturatedMultiply(baseRate, endS - startS), mbps);
+        if (rates.isEmpty() && product < Long.MAX_VALUE) {
+            return Math.ceilDiv(product, PRICE_DIVISOR);
+        }
+        BigInteger usageMicros = computeUsageMicros(upstreamDomain, mbps, startS, endS);
+        return usageMicros.bitLength() < Long.SIZE ? usageMicros.longValue() : Long.MAX_VALUE;
     }
 
     /** Takes one step for each change of the zone's offset, whatever the number of days and rates. */

@@ -19,6 +19,20 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class TariffTest {
+    @Property
+    void saturatedPriceEqualsTheExactPriceUpToTheLongRange(@ForAll long seed) {
+        Random random = new Random(seed);
+        Tariff tariff = Tariff.parse(Pricing.newBuilder()
+                .setMicrosPerGbpsHour(random.nextLong(Limits.MAX_PRICE_MICROS) >> random.nextInt(60))
+                .build());
+        long mbps = 1 + (random.nextLong(Limits.MAX_MBPS) >> random.nextInt(40));
+        long endS = 1 + (random.nextLong(Limits.MAX_DURATION_S) >> random.nextInt(30));
+        assertThat(tariff.computeSaturatedUsageMicros("", mbps, 0, endS))
+                .isEqualTo(tariff.computeUsageMicros("", mbps, 0, endS)
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValueExact());
+    }
+
     @Test
     void roundsTheUsagePriceUp() {
         Tariff tariff = Tariff.parse(

@@ -1,0 +1,53 @@
+package io.bwbroker.core.signalling;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Hold;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Owns a leader's participations. One exists from an attempt's hold until its abort or its {@code COMMITTED}. */
+final class ParticipationTable {
+    private final Map<ByteString, Participation> participationsByKey = new LinkedHashMap<>();
+    private final Scheduler scheduler;
+
+    ParticipationTable(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Nullable
+    Participation find(ByteString attemptKey) {
+        return participationsByKey.get(attemptKey);
+    }
+
+    boolean contains(LocalAttempt local) {
+        return participationsByKey.containsKey(local.key());
+    }
+
+    boolean isEmpty() {
+        return participationsByKey.isEmpty();
+    }
+
+    /** Returns a copy, oldest first. */
+    List<Participation> listAll() {
+        return List.copyOf(participationsByKey.values());
+    }
+
+    /** {@code local} has no participation, and {@code hold} is durable once {@code entry} is. */
+    Participation add(LocalAttempt local, Hold hold, PendingEntry entry) {
+        Participation participation = new Participation(local, hold, entry, scheduler.getNowMs());
+        participationsByKey.put(local.key(), participation);
+        return participation;
+    }
+
+    void remove(LocalAttempt local) {
+        Participation participation = participationsByKey.remove(local.key());
+        if (participation != null) {
+            participation.removed = true;
+        }
+    }
+}
