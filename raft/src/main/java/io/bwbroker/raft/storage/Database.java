@@ -1,10 +1,13 @@
 package io.bwbroker.raft.storage;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,10 +16,12 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -35,6 +40,7 @@ final class Database implements AutoCloseable {
     static final byte[] RESERVED_KEY_START = {(byte) 0xF0};
 
     private static final byte[] POSITION_KEY = {(byte) 0xF0, 'p'};
+    private static final byte[] BLOCK_FAMILY_NAME = "blocks".getBytes(StandardCharsets.UTF_8);
     private static final int MAX_PAGE_BYTES = 256 << 10;
     /** A larger database is verified block by block as it is read, which keeps the restart time bounded. */
     private static final long MAX_VERIFIED_BYTES = 256 << 20;
@@ -54,15 +60,14 @@ final class Database implements AutoCloseable {
     /** The result of a lookup. {@code value} is null for an absent key. */
     record Lookup(byte @Nullable [] value) {
         static final Lookup ABSENT = new Lookup(null);
+
+        static Lookup of(byte @Nullable [] storedValue) {
+            return storedValue == null || Row.isTombstone(storedValue) ? ABSENT : new Lookup(storedValue);
+        }
     }
 
     interface BatchContent {
-        /** Returns the batch that {@link #addTo} completes. */
-        default WriteBatch createBatch() {
-            return new WriteBatch();
-        }
-
-        void addTo(WriteBatch batch) throws RocksDBException;
+        void addTo(WriteBatch batch, BlockTable blocks) throws RocksDBException;
     }
 
     private interface NativeCall<T extends @Nullable Object> {
@@ -70,8 +75,10 @@ final class Database implements AutoCloseable {
     }
 
     private final Path directory;
-    private final Options options;
+    private final RocksOptions options;
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksDB rocks;
+    private final BlockTable blocks;
     private final Consumer<RuntimeException> onFailure;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -82,11 +89,20 @@ final class Database implements AutoCloseable {
         RocksDB.loadLibrary();
         this.directory = directory;
         this.onFailure = onFailure;
-        options = RocksOptions.createOptions().setCreateIfMissing(create);
+        options = new RocksOptions(create);
+        List<ColumnFamilyDescriptor> descriptors = List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.rowOptions),
+                new ColumnFamilyDescriptor(BLOCK_FAMILY_NAME, options.blockOptions));
         try {
-            rocks = RocksDB.open(options, directory.toString());
+            rocks = RocksDB.open(options.databaseOptions, directory.toString(), descriptors, families);
         } catch (RocksDBException exception) {
             options.close();
+            throw convertException(exception);
+        }
+        try {
+            blocks = new BlockTable(rocks, families.getLast());
+        } catch (RocksDBException exception) {
+            close();
             throw convertException(exception);
         }
     }
@@ -98,7 +114,7 @@ final class Database implements AutoCloseable {
     /** Verifies the files of a small database, and returns the position of the last batch. */
     LogPosition verifyAndReadPosition() {
         byte[] value = callNative(() -> {
-            if (rocks.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
+            if (rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
                 rocks.verifyChecksum();
             }
             return rocks.get(POSITION_KEY);
@@ -110,6 +126,27 @@ final class Database implements AutoCloseable {
         return new LogPosition(position.getLong(), position.getInt());
     }
 
+    /** Seeks the last key of each sequence, among the single rows and in the index of the blocks. */
+    HighWaterMarks readMarks() {
+        return callNative(() -> {
+            HighWaterMarks marks = new HighWaterMarks();
+            try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+                    RocksIterator iterator = rocks.newIterator(readOptions)) {
+                for (iterator.seekToLast(); iterator.isValid(); iterator.prev()) {
+                    byte[] storedKey = iterator.key();
+                    int offset = storedKey[0] == BlockTable.INDEX_PREFIX[0] ? 1 : 0;
+                    byte[] key = Arrays.copyOfRange(storedKey, offset, storedKey.length);
+                    ByteString prefix = HighWaterMarks.getPrefix(key);
+                    marks.raiseMark(prefix, key);
+                    iterator.seek(Arrays.copyOf(storedKey, offset + prefix.size()));
+                    iterator.status();
+                }
+                iterator.status();
+            }
+            return marks;
+        });
+    }
+
     /** Writes {@code content} and {@code position} atomically. They are durable after {@link #flush}. */
     void write(BatchContent content, LogPosition position) {
         byte[] positionValue = ByteBuffer.allocate(12)
@@ -117,9 +154,9 @@ final class Database implements AutoCloseable {
                 .putInt(position.term())
                 .array();
         callNative(() -> {
-            try (WriteBatch batch = content.createBatch();
+            try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
-                content.addTo(batch);
+                content.addTo(batch, blocks);
                 batch.put(POSITION_KEY, positionValue);
                 rocks.write(writeOptions, batch);
                 return true;
@@ -131,7 +168,7 @@ final class Database implements AutoCloseable {
         callNative(() -> {
             try (FlushOptions flushOptions =
                     new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-                rocks.flush(flushOptions);
+                rocks.flush(flushOptions, families);
                 return true;
             }
         });
@@ -143,25 +180,46 @@ final class Database implements AutoCloseable {
         // Most keys are new, and the call without a holder costs a fraction of the other, which looks up classes by
         // name.
         Holder<byte[]> value = new Holder<>();
-        if (!callNative(() -> rocks.keyMayExist(key, null) && rocks.keyMayExist(key, value))) {
-            return Lookup.ABSENT;
+        if (callNative(() -> rocks.keyMayExist(key, null) && rocks.keyMayExist(key, value))) {
+            return value.getValue() == null ? null : Lookup.of(value.getValue());
         }
-        return value.getValue() == null ? null : new Lookup(value.getValue());
+        return HighWaterMarks.isInSequence(key) ? lookUpInCachedBlocks(key) : Lookup.ABSENT;
     }
 
-    Lookup lookUp(byte[] key) {
-        return callNative(() -> new Lookup(rocks.get(key)));
-    }
-
-    Lookup lookUp(byte[] key, Snapshot snapshot) {
-        return callNative(() -> {
-            try (ReadOptions readOptions = createReadOptions(snapshot)) {
-                return new Lookup(rocks.get(readOptions, key));
+    private @Nullable Lookup lookUpInCachedBlocks(byte[] key) {
+        return this.<@Nullable Lookup>callNative(() -> {
+            try (ReadOptions readOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
+                return Lookup.of(blocks.findValue(readOptions, key));
+            } catch (RocksDBException exception) {
+                if (exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Incomplete) {
+                    return null;
+                }
+                throw exception;
             }
         });
     }
 
-    /** Returns the first rows of {@code [fromKey, toKey)}, without filling the cache. It is empty only at the end. */
+    /** {@code snapshot} is null for the latest value. */
+    Lookup lookUp(byte[] key, @Nullable Snapshot snapshot) {
+        return callNative(() -> {
+            try (ReadOptions readOptions = snapshot == null ? new ReadOptions() : createReadOptions(snapshot)) {
+                byte[] value = rocks.get(readOptions, key);
+                return Lookup.of(
+                        value == null && HighWaterMarks.isInSequence(key) ? blocks.findValue(readOptions, key) : value);
+            }
+        });
+    }
+
+    /** As {@link BlockTable#readPage}, without filling the cache. */
+    List<Row> readBlockPage(Snapshot snapshot, byte[] fromKey, byte[] toKey, int minBytes) {
+        return callNative(() -> {
+            try (ReadOptions readOptions = createReadOptions(snapshot).setFillCache(false)) {
+                return blocks.readPage(readOptions, fromKey, toKey, minBytes);
+            }
+        });
+    }
+
+    /** Returns the first single rows of {@code [fromKey, toKey)}, without filling the cache. It is empty only at the end. */
     List<Row> readPage(Snapshot snapshot, byte[] fromKey, byte[] toKey, int maxRowCount) {
         return callNative(() -> {
             try (Slice upperBound = new Slice(toKey);
@@ -249,6 +307,7 @@ final class Database implements AutoCloseable {
             if (!closed) {
                 closed = true;
                 snapshots.forEach(this::releaseSnapshot);
+                families.forEach(ColumnFamilyHandle::close);
                 rocks.close();
                 options.close();
             }

@@ -19,6 +19,7 @@ final class RocksImport implements ReplicaStore.Import {
     private boolean finished;
     // Used on the worker.
     private @Nullable Database database;
+    private final HighWaterMarks marks = new HighWaterMarks();
     private boolean failed;
 
     /** {@code worker} is serial. {@code onInstalled} runs on the state thread, once the replacement is durable. */
@@ -43,6 +44,7 @@ final class RocksImport implements ReplicaStore.Import {
         CompletableFuture<Void> result = runStep(
                 () -> {
                     writeRows(List.of(), position);
+                    SegmentMigration.moveSegments(getDatabase(), position);
                     getDatabase().flush();
                     directory.setCurrentDatabase(getDatabase());
                 },
@@ -86,12 +88,9 @@ final class RocksImport implements ReplicaStore.Import {
     }
 
     private void writeRows(List<Row> rows, LogPosition position) {
-        Database.BatchContent content = batch -> {
-            for (Row row : rows) {
-                batch.put(row.key(), row.value());
-            }
-        };
-        getDatabase().write(content, position);
+        WriteBuffer buffer = new WriteBuffer();
+        rows.forEach(row -> buffer.appendRow(row, marks));
+        getDatabase().write(buffer, position);
     }
 
     private Database getDatabase() {

@@ -2,14 +2,16 @@ package io.bwbroker.raft.storage;
 
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 
-/** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md). */
-final class RocksOptions {
+/** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md, journal/appending-store.md). */
+final class RocksOptions implements AutoCloseable {
     /** Pinned, so that a newer library keeps writing files that the previous release can read. */
     private static final int TABLE_FORMAT_VERSION = 7;
 
@@ -20,44 +22,69 @@ final class RocksOptions {
     /** A short period keeps each burst of flush and compaction writes below 1 MiB. */
     private static final long RATE_LIMIT_PERIOD_US = 20_000;
 
-    private RocksOptions() {}
+    final DBOptions databaseOptions;
+    final ColumnFamilyOptions rowOptions;
+    final ColumnFamilyOptions blockOptions;
 
-    static Options createOptions() {
+    RocksOptions(boolean create) {
         // The native options share ownership of these three objects.
         try (LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, 0);
                 BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
                 RateLimiter rateLimiter = new RateLimiter(WRITE_BYTES_PER_S, RATE_LIMIT_PERIOD_US)) {
-            return new Options()
-                    // Filters and indexes stay outside the cache, so that a lookup of a new key never waits for them.
-                    .setTableFormatConfig(new BlockBasedTableConfig()
-                            .setFormatVersion(TABLE_FORMAT_VERSION)
-                            .setBlockCache(cache)
-                            .setFilterPolicy(filter)
-                            .setBlockSize(16 << 10))
-                    .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                    .setWriteBufferSize(MEMTABLE_BYTES)
-                    .setMaxWriteBufferNumber(4)
-                    .setArenaBlockSize(128 << 10)
+            databaseOptions = createDatabaseOptions().setCreateIfMissing(create).setRateLimiter(rateLimiter);
+            // Filters and indexes stay outside the cache, so that a lookup of a new key never waits for them.
+            rowOptions = createFamilyOptions(createTableConfig(cache).setFilterPolicy(filter))
                     .setMemtableWholeKeyFiltering(true)
                     .setMemtablePrefixBloomSizeRatio(0.02)
-                    .setAllowConcurrentMemtableWrite(false)
-                    .setTargetFileSizeBase(8 << 20)
-                    .setMaxBytesForLevelBase(32 << 20)
-                    .setLevel0FileNumCompactionTrigger(8)
-                    .setMaxBackgroundJobs(2)
-                    .setMaxFileOpeningThreads(1)
-                    .setRateLimiter(rateLimiter)
-                    .setBytesPerSync(512 << 10)
-                    .setCompactionReadaheadSize(256 << 10)
-                    .setWritableFileMaxBufferSize(256 << 10)
-                    .setAllowFAllocate(false)
-                    .setAvoidFlushDuringShutdown(true)
-                    .setMaxBgErrorResumeCount(0)
-                    .setMaxManifestFileSize(4 << 20)
-                    .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
-                    .setKeepLogFileNum(2)
-                    .setStatsDumpPeriodSec(0)
-                    .setStatsPersistPeriodSec(0);
+                    // Its flushes are small, and level compaction would rewrite all of level 1 for every few.
+                    .setCompactionStyle(CompactionStyle.UNIVERSAL);
+            blockOptions = createFamilyOptions(createTableConfig(cache));
         }
+    }
+
+    private static DBOptions createDatabaseOptions() {
+        return new DBOptions()
+                .setCreateMissingColumnFamilies(true)
+                // There is no write-ahead log, and the applied position covers both column families.
+                .setAtomicFlush(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(2)
+                .setMaxFileOpeningThreads(1)
+                .setBytesPerSync(512 << 10)
+                .setCompactionReadaheadSize(256 << 10)
+                .setWritableFileMaxBufferSize(256 << 10)
+                .setAllowFAllocate(false)
+                .setAvoidFlushDuringShutdown(true)
+                .setMaxBgErrorResumeCount(0)
+                .setMaxManifestFileSize(4 << 20)
+                .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
+                .setKeepLogFileNum(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    private static BlockBasedTableConfig createTableConfig(LRUCache cache) {
+        return new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT_VERSION)
+                .setBlockCache(cache)
+                .setBlockSize(16 << 10);
+    }
+
+    private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+        return new ColumnFamilyOptions()
+                .setTableFormatConfig(tableConfig)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setArenaBlockSize(128 << 10)
+                .setTargetFileSizeBase(8 << 20)
+                .setLevel0FileNumCompactionTrigger(8);
+    }
+
+    @Override
+    public void close() {
+        databaseOptions.close();
+        rowOptions.close();
+        blockOptions.close();
     }
 }

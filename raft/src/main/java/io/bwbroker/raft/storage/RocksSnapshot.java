@@ -1,15 +1,17 @@
 package io.bwbroker.raft.storage;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -23,6 +25,7 @@ import org.rocksdb.Snapshot;
 final class RocksSnapshot implements StoreSnapshot {
     private static final int FIRST_PAGE_ROW_COUNT = 64;
     private static final int MAX_PAGE_ROW_COUNT = 4096;
+    private static final int TYPICAL_ROW_BYTES = 64;
 
     private final Database database;
     private final Snapshot snapshot;
@@ -57,8 +60,8 @@ final class RocksSnapshot implements StoreSnapshot {
     @SuppressWarnings("unchecked")
     static <T extends MessageLite> @Nullable T parseChange(
             Database database, WriteBuffer.Change change, Parser<T> parser) {
-        ByteString value = change.serializedValue();
-        return value == null ? (T) change.message() : parseValue(database, value.toByteArray(), parser);
+        byte[] value = change.serializedValue();
+        return value == null ? (T) change.message() : parseValue(database, value, parser);
     }
 
     static <T extends MessageLite> T parseValue(Database database, byte[] value, Parser<T> parser) {
@@ -84,7 +87,7 @@ final class RocksSnapshot implements StoreSnapshot {
         List<Row> rows = new ArrayList<>();
         long[] byteCount = {0};
         Row nextRow = scanRows(fromKey.toByteArray(), Database.RESERVED_KEY_START, row -> {
-            byteCount[0] += ChunkCodec.ROW_OVERHEAD_BYTES + row.getSize();
+            byteCount[0] += row.getSize();
             return (rows.isEmpty() || byteCount[0] <= maxBytes) && rows.add(row);
         });
         return new Chunk(ChunkCodec.encodeRows(rows), nextRow == null ? null : ByteString.copyFrom(nextRow.key()));
@@ -95,67 +98,75 @@ final class RocksSnapshot implements StoreSnapshot {
         if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
             return null;
         }
-        Deque<Map.Entry<byte[], WriteBuffer.Change>> changes = sortChanges(fromKey, toKey);
-        StoredRows storedRows = new StoredRows(fromKey, toKey);
-        Row storedRow = storedRows.readNext();
-        while (storedRow != null || !changes.isEmpty()) {
-            if (storedRow != null
-                    && (changes.isEmpty()
-                            || Arrays.compareUnsigned(
-                                            storedRow.key(), changes.getFirst().getKey())
-                                    < 0)) {
-                if (!visitor.test(storedRow)) {
-                    return storedRow;
-                }
-                storedRow = storedRows.readNext();
-                continue;
-            }
-            Map.Entry<byte[], WriteBuffer.Change> change = changes.removeFirst();
-            if (storedRow != null && Arrays.equals(storedRow.key(), change.getKey())) {
-                storedRow = storedRows.readNext();
-            }
-            byte[] value = change.getValue().toByteArray();
-            Row changedRow = value == null ? null : new Row(change.getKey(), value);
-            if (changedRow != null && !visitor.test(changedRow)) {
-                return changedRow;
+        // In order of precedence.
+        List<PeekingIterator<Row>> sources = List.of(
+                Iterators.peekingIterator(sortChanges(fromKey, toKey)),
+                new PagedRows(fromKey, (key, rowCount) -> database.readPage(snapshot, key, toKey, rowCount)),
+                new PagedRows(
+                        fromKey,
+                        (key, rowCount) -> database.readBlockPage(snapshot, key, toKey, rowCount * TYPICAL_ROW_BYTES)));
+        for (Row row = pollLeastRow(sources); row != null; row = pollLeastRow(sources)) {
+            if (!Row.isTombstone(row.value()) && !visitor.test(row)) {
+                return row;
             }
         }
         return null;
     }
 
-    private Deque<Map.Entry<byte[], WriteBuffer.Change>> sortChanges(byte[] fromKey, byte[] toKey) {
-        NavigableMap<byte[], WriteBuffer.Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-        for (WriteBuffer overlay : overlays) {
-            overlay.visitChanges((key, change) -> {
-                byte[] keyBytes = key.toByteArray();
-                if (Arrays.compareUnsigned(keyBytes, fromKey) >= 0 && Arrays.compareUnsigned(keyBytes, toKey) < 0) {
-                    changes.put(keyBytes, change);
-                }
-            });
+    /** Removes the least key from all {@code sources}, and returns its row in the first one that has it. */
+    private static @Nullable Row pollLeastRow(List<PeekingIterator<Row>> sources) {
+        Row least = null;
+        for (PeekingIterator<Row> source : sources) {
+            if (source.hasNext() && (least == null || Row.KEY_ORDER.compare(source.peek(), least) < 0)) {
+                least = source.peek();
+            }
         }
-        return new ArrayDeque<>(changes.entrySet());
+        for (PeekingIterator<Row> source : sources) {
+            if (least != null && source.hasNext() && Arrays.equals(source.peek().key(), least.key())) {
+                source.next();
+            }
+        }
+        return least;
     }
 
-    /** Iterates over a key range of the RocksDB snapshot in pages of growing size. */
-    private final class StoredRows {
-        private final byte[] toKey;
-        private List<Row> page;
-        private int nextIndex;
+    private Iterator<Row> sortChanges(byte[] fromKey, byte[] toKey) {
+        NavigableMap<byte[], WriteBuffer.Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+        overlays.forEach(overlay -> overlay.collectChanges(fromKey, toKey, changes));
+        return Iterators.transform(changes.entrySet().iterator(), change -> {
+            byte[] value = change.getValue().toByteArray();
+            return value == null ? Row.createTombstone(change.getKey()) : new Row(change.getKey(), value);
+        });
+    }
 
-        StoredRows(byte[] fromKey, byte[] toKey) {
-            this.toKey = toKey;
-            page = database.readPage(snapshot, fromKey, toKey, FIRST_PAGE_ROW_COUNT);
+    private interface PageReader {
+        /** Returns about {@code rowCount} rows from {@code fromKey} on, and none only at the end. */
+        List<Row> readPage(byte[] fromKey, int rowCount);
+    }
+
+    /** Iterates over a key range in pages of growing size. */
+    private static final class PagedRows extends AbstractIterator<Row> implements PeekingIterator<Row> {
+        private final PageReader reader;
+        private byte[] nextKey;
+        private int pageRowCount = FIRST_PAGE_ROW_COUNT;
+        private Iterator<Row> page = Collections.emptyIterator();
+
+        PagedRows(byte[] fromKey, PageReader reader) {
+            this.nextKey = fromKey;
+            this.reader = reader;
         }
 
-        @Nullable
-        Row readNext() {
-            if (nextIndex > 0 && nextIndex == page.size()) {
-                byte[] lastKey = page.getLast().key();
-                byte[] successorKey = Arrays.copyOf(lastKey, lastKey.length + 1);
-                page = database.readPage(snapshot, successorKey, toKey, Math.min(4 * page.size(), MAX_PAGE_ROW_COUNT));
-                nextIndex = 0;
+        @Override
+        protected @Nullable Row computeNext() {
+            if (!page.hasNext()) {
+                List<Row> rows = reader.readPage(nextKey, pageRowCount);
+                if (rows.isEmpty()) {
+                    return endOfData();
+                }
+                nextKey = rows.getLast().createSuccessorKey();
+                pageRowCount = Math.min(4 * pageRowCount, MAX_PAGE_ROW_COUNT);
+                page = rows.iterator();
             }
-            return page.isEmpty() ? null : page.get(nextIndex++);
+            return page.next();
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    private static final long BATCH_BYTES = 192 << 10;
+    private static final long BATCH_BYTES = 1 << 20;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -39,6 +40,7 @@ public final class RocksStore implements ReplicaStore {
     private final List<QueuedBatch> queuedBatches = new ArrayList<>();
     private final List<CompletableFuture<LogPosition>> requestedFlushes = new ArrayList<>();
     private Database database;
+    private HighWaterMarks marks;
     private WriteBuffer buffer = new WriteBuffer();
     private LogPosition appliedPosition;
     private long queuedByteCount;
@@ -62,6 +64,8 @@ public final class RocksStore implements ReplicaStore {
         try {
             database = directory.openCurrentDatabase();
             appliedPosition = database.verifyAndReadPosition();
+            SegmentMigration.moveSegments(database, appliedPosition);
+            marks = database.readMarks();
         } catch (RuntimeException exception) {
             directory.close();
             throw exception;
@@ -71,22 +75,29 @@ public final class RocksStore implements ReplicaStore {
 
     @Override
     public <T extends MessageLite> @Nullable T get(ByteString key, Parser<T> parser) {
+        if (isAboveMark(key)) {
+            return null;
+        }
         WriteBuffer.Change change = findChange(key);
         if (change != null) {
             return RocksSnapshot.parseChange(database, change, parser);
         }
         Database.Lookup result = lookUpInMemory(key);
-        byte[] value = (result != null ? result : database.lookUp(key.toByteArray())).value();
+        byte[] value = (result != null ? result : database.lookUp(key.toByteArray(), null)).value();
         return value == null ? null : RocksSnapshot.parseValue(database, value, parser);
     }
 
     @Override
     public boolean isResident(ByteString key) {
-        return findChange(key) != null || lookUpInMemory(key) != null;
+        return isAboveMark(key) || findChange(key) != null || lookUpInMemory(key) != null;
+    }
+
+    private boolean isAboveMark(ByteString key) {
+        failureLatch.throwIfFailed();
+        return marks.isAboveMark(key.toByteArray());
     }
 
     private WriteBuffer.@Nullable Change findChange(ByteString key) {
-        failureLatch.throwIfFailed();
         WriteBuffer.Change change = buffer.findChange(key);
         for (int i = queuedBatches.size() - 1; change == null && i >= 0; i--) {
             change = queuedBatches.get(i).buffer().findChange(key);
@@ -107,7 +118,7 @@ public final class RocksStore implements ReplicaStore {
     public void prefetch(ByteString key, Runnable onLoaded) {
         Database source = database;
         // The database reports a failure itself, and the get that follows throws it.
-        CompletableFuture.runAsync(() -> source.lookUp(key.toByteArray()), prefetcher)
+        CompletableFuture.runAsync(() -> source.lookUp(key.toByteArray(), null), prefetcher)
                 .whenComplete((_, _) -> stateThread.execute(onLoaded));
     }
 
@@ -121,7 +132,7 @@ public final class RocksStore implements ReplicaStore {
 
     @Override
     public void append(ByteString key, MessageLite value) {
-        buffer.appendRow(key, value);
+        buffer.appendRow(new Row(key.toByteArray(), value.toByteArray()), marks);
         markWritten();
     }
 
@@ -141,6 +152,10 @@ public final class RocksStore implements ReplicaStore {
     }
 
     private void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
+        if (StoreKeys.hasSequences(key.byteAt(0))) {
+            byte[] keyBytes = key.toByteArray();
+            marks.raiseMark(HighWaterMarks.getPrefix(keyBytes), keyBytes);
+        }
         buffer.addChange(key, value, insert);
         markWritten();
     }
@@ -231,7 +246,6 @@ public final class RocksStore implements ReplicaStore {
         }
     }
 
-    /** Reads of the snapshot throw {@link IllegalStateException} after an import is installed or the store is closed. */
     @Override
     public <T> void readInBackground(Function<KeyValueView, T> query, Consumer<T> onResult) {
         StoreSnapshot snapshot = openSnapshot();
@@ -241,6 +255,7 @@ public final class RocksStore implements ReplicaStore {
                 .thenAcceptAsync(onResult, stateThread);
     }
 
+    /** Reads of the snapshot throw {@link IllegalStateException} after an import is installed or the store is closed. */
     @Override
     public StoreSnapshot openSnapshot() {
         failureLatch.throwIfFailed();
@@ -267,6 +282,7 @@ public final class RocksStore implements ReplicaStore {
             runUnlessFailed(() -> directory.deleteDatabase(oldDatabase));
         });
         database = newDatabase;
+        marks = newDatabase.readMarks();
         buffer = new WriteBuffer();
         queuedBatches.clear();
         queuedByteCount = 0;

@@ -2,9 +2,10 @@ package io.bwbroker.raft.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -16,21 +17,20 @@ import org.rocksdb.WriteBatch;
 final class WriteBuffer implements Database.BatchContent {
     private static final int CHANGE_OVERHEAD_BYTES = 96;
 
+    private static final int ROW_OVERHEAD_BYTES = 40;
+
     /** The latest value of a key, in one of two forms. Both are null for a deletion. */
-    record Change(@Nullable MessageLite message, @Nullable ByteString serializedValue) {
+    record Change(@Nullable MessageLite message, byte @Nullable [] serializedValue) {
         byte @Nullable [] toByteArray() {
-            if (message != null) {
-                return message.toByteArray();
-            }
-            return serializedValue == null ? null : serializedValue.toByteArray();
+            return message != null ? message.toByteArray() : serializedValue;
         }
     }
 
     /** {@code value} is null for a deletion. {@code inserted} means that the key was absent before this buffer. */
     private record Update(@Nullable MessageLite value, boolean inserted, int size) {}
 
-    /** By the first byte of the key, which names the table. */
-    private final Map<Byte, SerializedRows> appendedRows = new HashMap<>();
+    /** By {@link HighWaterMarks#getPrefix}. */
+    private final Map<ByteString, AppendedRows> appendedRows = new HashMap<>();
 
     private final Map<ByteString, Update> updates = new HashMap<>();
     private long byteCount;
@@ -38,7 +38,7 @@ final class WriteBuffer implements Database.BatchContent {
     /** Returns the present changes, for reading on one other thread at a time. */
     WriteBuffer createView() {
         WriteBuffer view = new WriteBuffer();
-        appendedRows.forEach((table, rows) -> view.appendedRows.put(table, rows.createView()));
+        appendedRows.forEach((prefix, rows) -> view.appendedRows.put(prefix, rows.createCopy()));
         view.updates.putAll(updates);
         return view;
     }
@@ -49,29 +49,46 @@ final class WriteBuffer implements Database.BatchContent {
         if (update != null) {
             return new Change(update.value(), null);
         }
-        SerializedRows rows = appendedRows.get(key.byteAt(0));
-        ByteString value = rows == null ? null : rows.findValue(key);
+        AppendedRows rows = appendedRows.get(HighWaterMarks.getPrefix(key.toByteArray()));
+        byte[] value = rows == null ? null : rows.findValue(key);
         return value == null ? null : new Change(null, value);
     }
 
-    /** A later change of a key replaces an earlier one. */
-    void visitChanges(BiConsumer<ByteString, Change> visitor) {
-        for (SerializedRows rows : appendedRows.values()) {
-            rows.visitRows(0, (key, value) -> visitor.accept(key, new Change(null, value)));
+    /** Puts the changes of the keys in {@code [fromKey, toKey)} into {@code changes}. */
+    void collectChanges(byte[] fromKey, byte[] toKey, Map<byte[], Change> changes) {
+        Predicate<byte[]> inRange =
+                key -> Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+        for (AppendedRows rows : appendedRows.values()) {
+            for (Row row : rows.getRows()) {
+                if (inRange.test(row.key())) {
+                    changes.put(row.key(), new Change(null, row.value()));
+                }
+            }
         }
-        updates.forEach((key, update) -> visitor.accept(key, new Change(update.value(), null)));
+        updates.forEach((key, update) -> {
+            byte[] keyBytes = key.toByteArray();
+            if (inRange.test(keyBytes)) {
+                changes.put(keyBytes, new Change(update.value(), null));
+            }
+        });
     }
 
-    /** Returns the serialized size of the changes, plus a fixed overhead for each message object. */
+    /** Returns the serialized size of the changes, plus a fixed overhead for each. */
     long getByteCount() {
         return byteCount;
     }
 
-    /** {@code key} has never been written. */
-    void appendRow(ByteString key, MessageLite value) {
-        byteCount += appendedRows
-                .computeIfAbsent(key.byteAt(0), _ -> new SerializedRows())
-                .addRow(key, value);
+    /** The key of {@code row} has never been written. This raises its mark in {@code marks}. */
+    void appendRow(Row row, HighWaterMarks marks) {
+        ByteString prefix = HighWaterMarks.getPrefix(row.key());
+        byte[] previousMark = marks.raiseMark(prefix, row.key());
+        AppendedRows rows = appendedRows.get(prefix);
+        if (rows == null) {
+            rows = new AppendedRows(previousMark);
+            appendedRows.put(prefix, rows);
+        }
+        rows.addRow(row);
+        byteCount += ROW_OVERHEAD_BYTES + row.getSize();
     }
 
     /** Records a write, or a deletion if {@code value} is null. {@code insert} declares that the key is absent. */
@@ -89,18 +106,20 @@ final class WriteBuffer implements Database.BatchContent {
     }
 
     @Override
-    public WriteBatch createBatch() {
-        return SerializedRows.createBatch(appendedRows.values());
-    }
-
-    @Override
-    public void addTo(WriteBatch batch) throws RocksDBException {
+    public void addTo(WriteBatch batch, BlockTable blocks) throws RocksDBException {
+        for (AppendedRows rows : appendedRows.values()) {
+            rows.addTo(batch, blocks);
+        }
         for (Map.Entry<ByteString, Update> entry : updates.entrySet()) {
+            byte[] key = entry.getKey().toByteArray();
             MessageLite value = entry.getValue().value();
-            if (value == null) {
-                batch.delete(entry.getKey().toByteArray());
+            if (value == null && HighWaterMarks.isInSequence(key)) {
+                // A block may contain the key.
+                batch.put(key, Row.createTombstone(key).value());
+            } else if (value == null) {
+                batch.delete(key);
             } else {
-                batch.put(entry.getKey().toByteArray(), value.toByteArray());
+                batch.put(key, value.toByteArray());
             }
         }
     }

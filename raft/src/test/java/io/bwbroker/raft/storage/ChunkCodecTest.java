@@ -38,7 +38,9 @@ class ChunkCodecTest {
         ByteBuffer.wrap(chunk).putInt((int) checksum.getValue());
         ByteString data = ByteString.copyFrom(chunk, 0, length);
         try {
-            assertThat(ChunkCodec.encodeRows(ChunkCodec.decodeRows(data))).isEqualTo(data);
+            // Version 1 has the same encoding after the header.
+            assertThat(ChunkCodec.encodeRows(ChunkCodec.decodeRows(data)).substring(8))
+                    .isEqualTo(data.substring(8));
         } catch (IllegalArgumentException exception) {
             assertThat(exception).hasMessageStartingWith("chunk ");
         }

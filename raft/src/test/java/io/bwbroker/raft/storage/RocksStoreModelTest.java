@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Attempt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import net.jqwik.api.ShrinkingMode;
 
 /** Compares the store with a sorted map under random writes, flushes, snapshots, imports and restarts. */
 class RocksStoreModelTest {
-    private static final int KEY_COUNT = 400;
+    private static final int KEY_COUNT = 1600;
 
     private final TestStateThread stateThread = new TestStateThread();
 
@@ -37,7 +38,7 @@ class RocksStoreModelTest {
         try (TestDirectory directory = TestDirectory.create()) {
             RocksStore store = RocksStore.open(directory.path(), stateThread);
             for (long offset = 1; offset <= 150; offset++) {
-                writeRandomly(store, model, writtenIndexes, random);
+                writeRandomly(store, model, writtenIndexes, (int) offset, random);
                 checkView(store, model, random);
                 if (random.nextInt(10) == 0) {
                     snapshots.put(store.openSnapshot(), new TreeMap<>(model));
@@ -69,11 +70,24 @@ class RocksStoreModelTest {
         }
     }
 
+    /** The keys ascend with {@code index}, through a sequence, an unordered table and three named sequences. */
+    private static ByteString createKey(int index) {
+        if (index < 2 * KEY_COUNT / 5) {
+            return (index < KEY_COUNT / 5 ? Table.CHARGE : Table.HOLD).createKey(index);
+        }
+        return Table.SEGMENT.createKey(Attempt.newBuilder()
+                .setSequence(index)
+                .addDomains("d" + Math.min(index / (KEY_COUNT / 5), 4))
+                .build()
+                .toByteString());
+    }
+
     private static void writeRandomly(
-            RocksStore store, Map<Integer, StringValue> model, Set<Integer> writtenIndexes, Random random) {
+            RocksStore store, Map<Integer, StringValue> model, Set<Integer> writtenIndexes, int offset, Random random) {
         for (int remaining = random.nextInt(100); remaining > 0; remaining--) {
-            int index = random.nextInt(random.nextBoolean() ? 10 : KEY_COUNT);
-            ByteString key = Table.HOLD.createKey(index);
+            // Each sequence grows with the offset, nearly in order.
+            int index = random.nextInt(5) * (KEY_COUNT / 5) + random.nextInt(random.nextBoolean() ? 2 : 4 + 2 * offset);
+            ByteString key = createKey(index);
             StringValue value = StringValue.of(String.valueOf(random.nextInt()).repeat(random.nextInt(4) * 200));
             store.isResident(key);
             if (writtenIndexes.add(index) && random.nextInt(4) != 0) {
@@ -93,16 +107,15 @@ class RocksStoreModelTest {
     private static void checkView(KeyValueView view, NavigableMap<Integer, StringValue> model, Random random) {
         for (int i = 0; i < 20; i++) {
             int index = random.nextInt(KEY_COUNT);
-            assertThat(view.get(Table.HOLD.createKey(index), StringValue.parser()))
-                    .isEqualTo(model.get(index));
+            assertThat(view.get(createKey(index), StringValue.parser())).isEqualTo(model.get(index));
         }
         int fromIndex = random.nextInt(KEY_COUNT / 2);
         int toIndex = fromIndex + random.nextInt(KEY_COUNT);
         int limit = 1 + random.nextInt(KEY_COUNT);
         List<StringValue> values = new ArrayList<>();
         view.scan(
-                Table.HOLD.createKey(fromIndex),
-                Table.HOLD.createKey(toIndex),
+                createKey(fromIndex),
+                createKey(toIndex),
                 StringValue.parser(),
                 value -> values.add(value) && values.size() < limit);
         assertThat(values)
@@ -120,7 +133,7 @@ class RocksStoreModelTest {
                 key = chunk.nextKey();
             }
             // The installation must discard this row.
-            store.put(Table.HOLD.createKey(KEY_COUNT / 2), StringValue.of("replaced"));
+            store.put(createKey(KEY_COUNT / 2), StringValue.of("replaced"));
             stateThread.awaitResult(replacement.install(snapshot.getPosition()));
         }
     }

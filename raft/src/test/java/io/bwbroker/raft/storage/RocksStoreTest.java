@@ -214,10 +214,10 @@ class RocksStoreTest {
     void otherFormatVersionIsNotReportedAsCorruption() {
         createStore();
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            metadata.write("version", Ints.toByteArray(2));
+            metadata.write("version", Ints.toByteArray(3));
         }
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("formatVersion=2");
+                .hasMessageContaining("formatVersion=3");
     }
 }

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.store.SegmentKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
@@ -73,7 +74,7 @@ public final class DomainModel {
                 allocations.put(key, allocation);
                 checkCapacity(allocation.getLinksList());
             }
-            case Segment segment -> putSegment(key.substring(1), segment);
+            case Segment segment -> putSegment(SegmentKeys.getAttempt(key), segment);
             case Reservation reservation -> putReservation(reservation);
             case LedgerEntry entry ->
                 (key.startsWith(Table.CHARGE.getFirstKey()) ? charges : credits)

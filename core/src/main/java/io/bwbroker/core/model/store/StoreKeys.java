@@ -1,18 +1,29 @@
 package io.bwbroker.core.model.store;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** The key layout of the store. The first byte names the table; keys from 0xF0 on are left to the storage layer. */
 public final class StoreKeys {
+    /** How the keys of a table arrive. A store may exploit it, but behaves the same if a key arrives out of order. */
+    private enum Layout {
+        UNORDERED,
+        /** Keys are appended in ascending order. */
+        SEQUENCE,
+        /** A key starts with a name and a zero byte. The keys of each name are appended in nearly ascending order. */
+        NAMED_SEQUENCES
+    }
+
     public enum Table {
         /** {@code Allocation} by end time and hold seq, until it is released. */
         ALLOCATION('a'),
         /** {@code LedgerEntry} by seq. */
-        CHARGE('c'),
+        CHARGE('c', Layout.SEQUENCE),
         /** {@code Decision} by seq. */
-        DECISION('d'),
+        DECISION('d', Layout.SEQUENCE),
         /** {@code ConfigChangeEntry} by seq. */
         CONFIG_CHANGE('e'),
         /** One {@code DomainConfig}. */
@@ -30,9 +41,16 @@ public final class StoreKeys {
         /** {@code Reservation} by customer and request ID. */
         RESERVATION('q'),
         /** {@code LedgerEntry} by seq. */
-        CREDIT('r'),
-        /** {@code Segment} by serialized attempt. */
-        SEGMENT('s'),
+        CREDIT('r', Layout.SEQUENCE),
+        /** {@code Segment} by serialized attempt. Only format version 1 has it, and a store moves its rows when it opens. */
+        LEGACY_SEGMENT('s'),
+        /** {@code Segment} by origin, term, sequence number and serialized attempt. */
+        SEGMENT('t', Layout.NAMED_SEQUENCES) {
+            @Override
+            public ByteString createKey(ByteString attempt) {
+                return SegmentKeys.createKey(getFirstKey().byteAt(0), attempt);
+            }
+        },
         /** {@code Document} by name. */
         DOCUMENT('u'),
         /** {@code Hold} by the seq of the allocation that it replaces, while the two share load. */
@@ -41,9 +59,15 @@ public final class StoreKeys {
         WITNESS('w');
 
         private final byte prefix;
+        private final Layout layout;
 
         Table(char prefix) {
+            this(prefix, Layout.UNORDERED);
+        }
+
+        Table(char prefix, Layout layout) {
             this.prefix = (byte) prefix;
+            this.layout = layout;
         }
 
         /** Returns the least key of the table, which is the only key of a table with one row. */
@@ -69,7 +93,32 @@ public final class StoreKeys {
         }
     }
 
+    private static final Layout[] LAYOUTS_BY_PREFIX = new Layout[256];
+
+    static {
+        Arrays.fill(LAYOUTS_BY_PREFIX, Layout.UNORDERED);
+        for (Table table : Table.values()) {
+            LAYOUTS_BY_PREFIX[table.prefix] = table.layout;
+        }
+    }
+
     private StoreKeys() {}
+
+    public static boolean hasSequences(byte tablePrefix) {
+        return LAYOUTS_BY_PREFIX[Byte.toUnsignedInt(tablePrefix)] != Layout.UNORDERED;
+    }
+
+    /** Returns the length of the prefix that {@code key} shares with the other keys of its sequence, or 0 if it is in none. */
+    public static int getSequencePrefixLength(byte[] key) {
+        return switch (LAYOUTS_BY_PREFIX[Byte.toUnsignedInt(key[0])]) {
+            case UNORDERED -> 0;
+            case SEQUENCE -> 1;
+            case NAMED_SEQUENCES -> {
+                int zeroIndex = Bytes.indexOf(key, (byte) 0);
+                yield zeroIndex < 0 ? key.length : zeroIndex + 1;
+            }
+        };
+    }
 
     public static ByteString createAllocationKey(long endS, long holdSeq) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(17)

@@ -1,0 +1,228 @@
+package io.bwbroker.raft.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Attempt;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/** Blocks, high-water marks, and the migration from format version 1. */
+class SequenceStorageTest {
+    private static final int ROW_COUNT = 5000;
+    private static final LogPosition POSITION = new LogPosition(7, 2);
+
+    private final TestStateThread stateThread = new TestStateThread();
+
+    @TempDir
+    Path directory;
+
+    private RocksStore openStore() {
+        return RocksStore.open(directory, stateThread);
+    }
+
+    private Database openDatabase() {
+        return new Database(directory.resolve("rows-1"), false, _ -> {});
+    }
+
+    private static ByteString createAttempt(String origin, long sequence) {
+        return Attempt.newBuilder()
+                .setTerm(3)
+                .setSequence(sequence)
+                .addDomains(origin)
+                .addDomains("last")
+                .build()
+                .toByteString();
+    }
+
+    private static ByteString createKey(String origin, long sequence) {
+        return Table.SEGMENT.createKey(createAttempt(origin, sequence));
+    }
+
+    private static StringValue createValue(long sequence) {
+        return StringValue.of("segment-" + sequence);
+    }
+
+    private void appendSegments(String origin, IntStream sequences) {
+        try (RocksStore store = openStore()) {
+            sequences.forEach(sequence -> store.append(createKey(origin, sequence), createValue(sequence)));
+            store.markApplied(POSITION);
+        }
+    }
+
+    private static List<StringValue> listValues(KeyValueView view, Table table) {
+        List<StringValue> values = new ArrayList<>();
+        view.scan(table.getFirstKey(), table.getEndKey(), StringValue.parser(), values::add);
+        return values;
+    }
+
+    private static void assertHasAllSegments(RocksStore store) {
+        assertThat(store.getAppliedPosition()).isEqualTo(POSITION);
+        assertThat(listValues(store, Table.LEGACY_SEGMENT)).isEmpty();
+        assertThat(listValues(store, Table.SEGMENT))
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .mapToObj(SequenceStorageTest::createValue)
+                        .toList());
+        for (int sequence = 0; sequence < ROW_COUNT; sequence += 7) {
+            assertThat(store.get(createKey("north", sequence), StringValue.parser()))
+                    .isEqualTo(createValue(sequence));
+        }
+    }
+
+    @Test
+    void onlyRowsBelowTheMarkOfAnEarlierBatchAreStoredSingly() {
+        appendSegments(
+                "north", IntStream.range(0, ROW_COUNT).map(index -> index ^ 1).filter(sequence -> sequence / 2 != 7));
+        appendSegments("north", IntStream.of(14, 15));
+        try (Database database = openDatabase()) {
+            Snapshot snapshot = database.createSnapshot();
+            assertThat(database.readPage(
+                            snapshot,
+                            Table.SEGMENT.getFirstKey().toByteArray(),
+                            Table.SEGMENT.getEndKey().toByteArray(),
+                            ROW_COUNT))
+                    .hasSize(2);
+        }
+        try (RocksStore store = openStore()) {
+            assertHasAllSegments(store);
+        }
+    }
+
+    @Test
+    void everyNewAttemptIsResidentAfterARestart() {
+        appendSegments("north", IntStream.range(0, ROW_COUNT));
+        appendSegments("south", IntStream.range(0, 2 * ROW_COUNT));
+        try (RocksStore store = openStore()) {
+            for (int sequence = ROW_COUNT; sequence < 2 * ROW_COUNT; sequence++) {
+                assertThat(store.isResident(createKey("north", sequence))).isTrue();
+                assertThat(store.isResident(createKey("other", sequence))).isTrue();
+            }
+            assertThat(store.isResident(createKey("south", ROW_COUNT))).isFalse();
+        }
+    }
+
+    @Test
+    void attemptFarAheadOfItsOriginHidesNoOtherAttempt() {
+        appendSegments("north", IntStream.of(0, Integer.MAX_VALUE));
+        appendSegments("north", IntStream.range(1, ROW_COUNT));
+        try (RocksStore store = openStore()) {
+            assertThat(store.get(createKey("north", ROW_COUNT), StringValue.parser()))
+                    .isNull();
+            store.delete(createKey("north", Integer.MAX_VALUE));
+            store.markApplied(POSITION);
+        }
+        try (RocksStore store = openStore()) {
+            assertHasAllSegments(store);
+        }
+    }
+
+    @Test
+    void sequencesBeyondTheLimitOfMarksAreComplete() {
+        int originCount = HighWaterMarks.MAX_SEQUENCE_COUNT + 10;
+        for (int firstSequence : new int[] {0, 2}) {
+            try (RocksStore store = openStore()) {
+                for (int index = 0; index < 2 * originCount; index++) {
+                    store.append(createKey("d" + index / 2, firstSequence + index % 2), createValue(index));
+                }
+                store.markApplied(POSITION);
+            }
+        }
+        try (RocksStore store = openStore()) {
+            for (int index = 0; index < originCount; index++) {
+                assertThat(store.get(createKey("d" + index, 3), StringValue.parser()))
+                        .isEqualTo(createValue(2L * index + 1));
+            }
+            assertThat(listValues(store, Table.SEGMENT)).hasSize(4 * originCount);
+        }
+    }
+
+    private static List<Row> createLegacyRows() {
+        return IntStream.range(0, ROW_COUNT)
+                .mapToObj(sequence -> new Row(
+                        Table.LEGACY_SEGMENT
+                                .createKey(createAttempt("north", sequence))
+                                .toByteArray(),
+                        createValue(sequence).toByteArray()))
+                .sorted(Row.KEY_ORDER)
+                .toList();
+    }
+
+    /** {@code copiedRowCount} segments have both keys, as after a crash during the migration. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, ROW_COUNT / 2})
+    void directoryOfVersion1IsMigrated(int copiedRowCount) throws RocksDBException {
+        try (FileMetadataStore metadata = FileMetadataStore.open(directory);
+                RocksDB rocks = RocksDB.open(directory.resolve("rows-1").toString());
+                FlushOptions options = new FlushOptions()) {
+            metadata.write("version", Ints.toByteArray(copiedRowCount == 0 ? 1 : 2));
+            metadata.write("current", ByteString.copyFromUtf8("rows-1").toByteArray());
+            for (Row row : createLegacyRows()) {
+                rocks.put(row.key(), row.value());
+            }
+            for (int sequence = 0; sequence < copiedRowCount; sequence++) {
+                rocks.put(
+                        createKey("north", sequence).toByteArray(),
+                        createValue(sequence).toByteArray());
+            }
+            rocks.put(
+                    new byte[] {(byte) 0xF0, 'p'},
+                    ByteBuffer.allocate(12)
+                            .putLong(POSITION.offset())
+                            .putInt(POSITION.term())
+                            .array());
+            rocks.flush(options);
+        }
+        for (int start = 0; start < 2; start++) {
+            try (RocksStore store = openStore()) {
+                assertHasAllSegments(store);
+            }
+        }
+        try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
+            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(2));
+        }
+    }
+
+    private static ByteString encodeChunk(int formatVersion, List<Row> rows) {
+        byte[] chunk = ByteBuffer.wrap(Row.encodeRows(8, rows))
+                .putInt(4, formatVersion)
+                .array();
+        CRC32C checksum = new CRC32C();
+        checksum.update(chunk, 4, chunk.length - 4);
+        return ByteString.copyFrom(
+                ByteBuffer.wrap(chunk).putInt((int) checksum.getValue()).array());
+    }
+
+    @Test
+    void chunkOfVersion1IsMigrated() {
+        try (RocksStore store = openStore()) {
+            ReplicaStore.Import replacement = store.beginImport();
+            stateThread.awaitResult(replacement.addChunk(encodeChunk(1, createLegacyRows())));
+            stateThread.awaitResult(replacement.install(POSITION));
+            assertHasAllSegments(store);
+        }
+    }
+
+    @Test
+    void chunkOfALaterVersionIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(3, List.of())))
+                .withMessageContaining("formatVersion=3");
+    }
+}
