@@ -9,6 +9,7 @@ import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.http.ApiThreads;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.json.ProtoJson;
+import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.node.peer.PeerNetwork;
@@ -22,7 +23,6 @@ import io.bwbroker.raft.replica.ReplicaEnvironment;
 import io.bwbroker.raft.replica.ReplicaOptions;
 import io.bwbroker.raft.replica.ReplicaStorage;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,7 +55,6 @@ final class Node {
     private final Consumer<Throwable> fatalErrorHandler;
     private final ManualIoEventLoop eventLoop =
             new ManualIoEventLoop(Thread.currentThread(), Transports.createIoHandlerFactory());
-    private final EventLoop edgeLoop = Transports.createEdgeLoop();
     private final Executor worker = createWorker("worker-");
     private final ReplicaDirectory directory;
     private final PeerNetwork peers;
@@ -72,6 +71,9 @@ final class Node {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
 
+        boolean hasOwnCores = Runtime.getRuntime().availableProcessors() >= EventLoops.MIN_CORE_COUNT_FOR_IO_THREADS;
+        EventLoops loops =
+                EventLoops.create(eventLoop, new NodeSettings(properties).readBoolean("ioThreads", hasOwnCores));
         NodeIdentity identity = NodeIdentity.load(config);
         directory = ReplicaDirectory.open(
                 config.dataDir(),
@@ -79,7 +81,7 @@ final class Node {
                 config.members().size(),
                 this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
-        peers = new PeerNetwork(config, identity, eventLoop, edgeLoop, worker);
+        peers = new PeerNetwork(config, identity, loops, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);
 
         environment = new NodeEnvironment(peers, platform, eventLoop, worker);
@@ -107,7 +109,7 @@ final class Node {
         peers.setNeighbourListener(broker);
         replica.addStatusListener(this::onStatusChanged);
         // Callers decide how much work the API's workers get, so replication does not share them.
-        ApiThreads apiThreads = new ApiThreads(eventLoop, edgeLoop, createWorker("api-worker-"), fatalErrorHandler);
+        ApiThreads apiThreads = new ApiThreads(loops, createWorker("api-worker-"), fatalErrorHandler);
         api = new ApiServer(
                 config,
                 identity,

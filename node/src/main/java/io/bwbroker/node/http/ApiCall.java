@@ -5,6 +5,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Credential;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +78,12 @@ public final class ApiCall {
     public void respond(Response response) {
         finish();
         exchange.respond(response);
+    }
+
+    /** {@code fields} may run on an I/O thread, so it may read only immutable values. */
+    public void respondJson(int status, Json.Content fields) {
+        finish();
+        exchange.encodeAndRespond(() -> Response.createJson(status, fields));
     }
 
     /** Begins a streamed response, which the caller continues on the exchange. */
@@ -168,7 +175,7 @@ public final class ApiCall {
         credential = caller;
         runGuarded(() -> {
             match.route().checkRequest(exchange);
-            match.route().handler().accept(this);
+            match.getHandler(exchange.getBody()).accept(this);
         });
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits requests, and runs each on this node, forwards it to the leader, or holds it until there is a leader. */
 public final class Dispatcher implements ConnectionSet.Handler {
-    /** What the edge loop knows of the state. It decides only where a connection is served, never what a call may do. */
+    /** What the other loops know of the state. It never decides what a call may do. */
     record PublishedView(DomainConfig config, @Nullable AsciiString leaderUrl) {}
 
     private record HeldCall(ApiCall call, Response failure) {}
@@ -80,9 +80,12 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     void dispatchRequest(Exchange exchange) {
         RouteTable.Match match = routes.screenRequest(exchange);
-        if (match == null) {
-            return;
+        if (match != null) {
+            dispatchRequest(exchange, match);
         }
+    }
+
+    void dispatchRequest(Exchange exchange, RouteTable.Match match) {
         if (match.route().access() == Access.PUBLIC) {
             admitCall(exchange, match).runHandler(Credential.getDefaultInstance());
         } else if (callWeight >= limits.maxCallCount()) {
@@ -113,6 +116,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         return leaderLocator.findLeaderUrl();
     }
 
+    /** Any thread may call this method, and {@link #reportFatalError}. */
     @Override
     public void countResponse(int status) {
         counters.countResponse(status);

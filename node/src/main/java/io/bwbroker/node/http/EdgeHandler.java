@@ -4,47 +4,31 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.node.http.transport.ClientExchange;
 import io.bwbroker.node.http.transport.ConnectionSet;
-import io.bwbroker.node.http.transport.Exchange;
-import io.netty.util.AsciiString;
+import io.bwbroker.node.network.EventLoops;
 import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a connection on the edge loop until it shows a valid token, and then moves it to the state thread. What needs
+ * Serves a connection on the edge loop until it shows a valid token, and then moves it to the client loop. What needs
  * the state before that, a public route or the check of an unknown token, goes through {@link SharedCalls}.
  */
-public final class EdgeHandler implements ConnectionSet.Handler {
+public final class EdgeHandler extends PublishedViewHandler {
     /** Any valid token may call this route, and the leader answers 401 only after a linearizable read. */
     private static final String TOKEN_CHECK_PATH = "/v1/directory";
 
-    private final Consumer<Throwable> fatalErrorHandler;
-    private final RouteTable routes;
-    private final ApiCounters counters;
-    private final Dispatcher dispatcher;
     private final ConnectionSet authenticatedSet;
-    private final Authenticator authenticator = new Authenticator();
     private final SharedCalls publicCalls;
     private final SharedCalls tokenChecks;
 
-    public EdgeHandler(
-            ApiThreads threads,
-            RouteTable routes,
-            ApiCounters counters,
-            Dispatcher dispatcher,
-            ConnectionSet authenticatedSet) {
-        this.fatalErrorHandler = threads.fatalErrorHandler();
-        this.routes = routes;
-        this.counters = counters;
-        this.dispatcher = dispatcher;
+    public EdgeHandler(EventLoops loops, RouteTable routes, Dispatcher dispatcher, ConnectionSet authenticatedSet) {
+        super(routes, dispatcher);
         this.authenticatedSet = authenticatedSet;
-        publicCalls = new SharedCalls(threads.edgeLoop(), threads.stateLoop(), dispatcher::dispatchRequest);
-        tokenChecks = new SharedCalls(threads.edgeLoop(), threads.stateLoop(), dispatcher::dispatchRequest);
+        publicCalls = new SharedCalls(loops.edgeLoop(), loops.stateLoop(), dispatcher::dispatchRequest);
+        tokenChecks = new SharedCalls(loops.edgeLoop(), loops.stateLoop(), dispatcher::dispatchRequest);
     }
 
     @Override
     public void inspectHead(ClientExchange exchange) {
-        if (authenticator.findCredential(exchange, dispatcher.getPublishedView().config()) != null) {
+        if (findCredential(exchange) != null) {
             moveConnection(exchange);
         }
     }
@@ -69,29 +53,6 @@ public final class EdgeHandler implements ConnectionSet.Handler {
                 exchange.respond(response);
             }
         });
-    }
-
-    @Override
-    public int getMaxBodyBytes(Exchange exchange) {
-        return routes.getMaxBodyBytes(
-                exchange,
-                authenticator.findCredential(
-                        exchange, dispatcher.getPublishedView().config()));
-    }
-
-    @Override
-    public @Nullable AsciiString getLeaderUrl() {
-        return dispatcher.getPublishedView().leaderUrl();
-    }
-
-    @Override
-    public void countResponse(int status) {
-        counters.countResponse(status);
-    }
-
-    @Override
-    public void reportFatalError(Throwable error) {
-        fatalErrorHandler.accept(error);
     }
 
     /** A follower's connection carries the calls of all tokens, so it does not share the turns of the first one. */

@@ -5,7 +5,9 @@ import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.proto.Credential;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One operation of the API. A request with a query parameter or a body that the route does not declare is rejected
@@ -14,7 +16,7 @@ import java.util.function.Consumer;
  * @param pattern a path in which at most one segment is a parameter, written in braces
  * @param repeatable whether the call may run again when a leader failed before its outcome was known
  * @param maxBodyBytes 0 if the route takes no body
- * @param handler runs on the state thread, and on the leader unless {@code access} is {@code PUBLIC}; it may throw
+ * @param handler its result runs on the state thread, and on the leader unless {@code access} is {@code PUBLIC}; it may throw
  *     {@code InvalidInputException}
  */
 public record Route(
@@ -24,7 +26,12 @@ public record Route(
         boolean repeatable,
         List<String> queryParameters,
         int maxBodyBytes,
-        Consumer<ApiCall> handler) {
+        Handler handler) {
+    public interface Handler {
+        /** Parses {@code body}, on any thread, and returns the rest of the work. */
+        Consumer<ApiCall> bindBody(byte[] body);
+    }
+
     public enum Access {
         /** Needs no token, and is answered by the called node. Callers share responses, so it takes no parameter. */
         PUBLIC,
@@ -42,7 +49,16 @@ public record Route(
                 true,
                 List.of(),
                 method.equals("GET") || method.equals("DELETE") ? 0 : ApiLimits.MAX_BODY_BYTES,
-                handler);
+                _ -> handler);
+    }
+
+    /** {@code parser} may run on an I/O thread, before the call is authorized, so it must have no effect. */
+    public static <T> Route createWithParser(
+            String method, String pattern, Access access, Function<byte[], T> parser, BiConsumer<ApiCall, T> handler) {
+        return new Route(method, pattern, access, true, List.of(), ApiLimits.MAX_BODY_BYTES, body -> {
+            T value = parser.apply(body);
+            return call -> handler.accept(call, value);
+        });
     }
 
     public Route withoutRepetition() {

@@ -6,12 +6,28 @@ import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.proto.Credential;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of a server. They are tried in the order of {@link #add}, so the busiest come first. It is thread-safe. */
 public final class RouteTable {
     /** {@code parameter} is still percent-encoded, and empty if the route has none. */
-    record Match(Route route, String parameter) {}
+    record Match(Route route, String parameter, @Nullable Consumer<ApiCall> boundHandler) {
+        Consumer<ApiCall> getHandler(byte[] body) {
+            return boundHandler != null ? boundHandler : route.handler().bindBody(body);
+        }
+
+        /** Parses {@code body} on the calling thread. An error is reported only if the handler runs. */
+        Match withParsedBody(byte[] body) {
+            try {
+                return new Match(route, parameter, getHandler(body));
+            } catch (RuntimeException error) {
+                return new Match(route, parameter, _ -> {
+                    throw error;
+                });
+            }
+        }
+    }
 
     /** {@code suffix} is null if the pattern has no parameter. */
     private record Entry(
@@ -68,7 +84,7 @@ public final class RouteTable {
         for (Entry entry : entries) {
             String parameter = entry.route().method().equals(method) ? entry.matchParameter(path) : null;
             if (parameter != null) {
-                return new Match(entry.route(), parameter);
+                return new Match(entry.route(), parameter, null);
             }
         }
         return null;

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link TlsSocket} that replaces its channel in the epoll set and calls the socket and BoringSSL itself, which avoids
  * the pipeline, the allocator and promises (journal/peer-io-path.md). The channel still owns the file descriptor.
+ * It runs on {@code ioLoop}, and holds its monitor while it uses the descriptor; see {@link OffloadedTlsSocket}.
  */
 final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     /** Bounds the time for which one connection occupies the event loop. Epoll reports the remaining input again. */
@@ -37,24 +39,37 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     /** Is checked before every use of the codec, which is released when the socket closes. */
     private final Socket socket;
 
-    private final TlsRecordCodec codec;
-    private final Listener listener;
+    private final ReferenceCountedOpenSslEngine engine;
+    private final EventLoop ioLoop;
+    private final DataConsumer consumer;
+    /** Exists from the registration until the release. */
+    private @Nullable TlsRecordCodec codec;
+
     private @Nullable IoRegistration registration;
     /** The ciphertext that the kernel has not accepted, or null if there is none. */
     private @Nullable ByteBuf queue;
 
+    private volatile int queuedBytes;
     private @Nullable Runnable waitingTask;
     private long bytesBeforeWaitingTask;
+    private boolean readingPaused = true;
 
-    private DirectTlsSocket(EpollSocketChannel channel, TlsRecordCodec codec, Listener listener) {
+    interface DataConsumer {
+        void acceptData(ByteBuffer data) throws IOException;
+    }
+
+    /** Takes over one reference to {@code engine}. {@link #register} must be the first call. */
+    DirectTlsSocket(
+            EpollSocketChannel channel, ReferenceCountedOpenSslEngine engine, EventLoop ioLoop, DataConsumer consumer) {
         this.channel = channel;
-        this.codec = codec;
-        this.listener = listener;
+        this.engine = engine;
+        this.ioLoop = ioLoop;
+        this.consumer = consumer;
         socket = (Socket) channel.fd();
     }
 
     /** Deregistration completes in a later task. Until then the {@code SslHandler} may still deliver plaintext. */
-    static void detachChannel(EpollSocketChannel channel, Listener listener) {
+    static void detachChannel(EpollSocketChannel channel, EventLoop ioLoop, Listener listener) {
         ByteBuf earlyData = Unpooled.buffer(0);
         ChannelHandler collector = new SimpleChannelInboundHandler<ByteBuf>() {
             @Override
@@ -68,7 +83,7 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
                 if (channel.isOpen()) {
                     // The collector is removed first, because a removed SslHandler forwards unprocessed ciphertext.
                     channel.pipeline().remove(collector);
-                    new DirectTlsSocket(channel, replaceSslHandler(channel), listener).start(earlyData.nioBuffer());
+                    startSocket(channel, ioLoop, listener, earlyData.nioBuffer());
                 }
             } catch (IOException | RuntimeException e) {
                 channel.pipeline().fireExceptionCaught(e);
@@ -76,7 +91,23 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         });
     }
 
-    private static TlsRecordCodec replaceSslHandler(EpollSocketChannel channel) throws IOException {
+    private static void startSocket(
+            EpollSocketChannel channel, EventLoop ioLoop, Listener listener, ByteBuffer earlyData) throws IOException {
+        ReferenceCountedOpenSslEngine engine = removeSslHandler(channel);
+        if (ioLoop != channel.eventLoop()) {
+            new OffloadedTlsSocket(channel, engine, ioLoop, listener).start(earlyData, listener);
+            return;
+        }
+        DirectTlsSocket socket = new DirectTlsSocket(channel, engine, ioLoop, listener::onData);
+        channel.closeFuture().addListener(_ -> socket.releaseResources());
+        socket.register();
+        if (channel.isOpen()) {
+            listener.onOpen(socket);
+            socket.startReading(earlyData);
+        }
+    }
+
+    private static ReferenceCountedOpenSslEngine removeSslHandler(EpollSocketChannel channel) throws IOException {
         SslHandler handler = channel.pipeline().get(SslHandler.class);
         ReferenceCountedOpenSslEngine engine = (ReferenceCountedOpenSslEngine) handler.engine();
         if (engine.isInboundDone() || engine.isOutboundDone()) {
@@ -87,29 +118,48 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         }
         engine.retain();
         channel.pipeline().remove(handler);
-        return new TlsRecordCodec(engine);
+        return engine;
     }
 
-    private void start(ByteBuffer earlyData) throws IOException {
-        channel.closeFuture().addListener(_ -> releaseResources());
-        registration = ((IoEventLoop) channel.eventLoop())
-                .register(this)
-                .syncUninterruptibly()
-                .getNow();
-        registration.submit(EpollIoOps.EPOLLIN);
-        listener.onOpen(this);
-        deliverData(earlyData);
+    synchronized void register() {
+        codec = new TlsRecordCodec(engine);
+        try {
+            if (socket.isOpen()) {
+                registration = ((IoEventLoop) ioLoop)
+                        .register(this)
+                        .syncUninterruptibly()
+                        .getNow();
+            }
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    synchronized void startReading(ByteBuffer earlyData) {
+        try {
+            setReadingPaused(false);
+            deliverData(earlyData);
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    synchronized void setReadingPaused(boolean paused) {
+        if (paused != readingPaused) {
+            readingPaused = paused;
+            updateInterest();
+        }
     }
 
     @Override
-    public void write(byte[] header, ByteBuffer payload) {
+    public synchronized void write(byte[] header, ByteBuffer payload) {
         int index = payload.position();
         int endIndex = payload.limit();
         byte[] recordHeader = header;
         try {
-            while (socket.isOpen() && (recordHeader.length > 0 || index < endIndex)) {
+            while (isOpen() && (recordHeader.length > 0 || index < endIndex)) {
                 int byteCount = Math.min(endIndex - index, MAX_RECORD_PLAINTEXT_BYTES - recordHeader.length);
-                sendCiphertext(codec.encrypt(recordHeader, payload, index, byteCount));
+                sendCiphertext(getCodec().encrypt(recordHeader, payload, index, byteCount));
                 index += byteCount;
                 recordHeader = NO_HEADER;
             }
@@ -120,7 +170,7 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
 
     @Override
     public long getQueuedBytes() {
-        return queue == null ? 0 : queue.readableBytes();
+        return queuedBytes;
     }
 
     @Override
@@ -128,21 +178,21 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         if (queue != null) {
             waitingTask = task;
             bytesBeforeWaitingTask = queue.readableBytes();
-        } else if (socket.isOpen()) {
+        } else if (isOpen()) {
             task.run();
         }
     }
 
     /** Does not need the event's type: a read also reports hang-ups and errors, and a queue implies EPOLLOUT. */
     @Override
-    public void handle(IoRegistration eventRegistration, IoEvent event) {
+    public synchronized void handle(IoRegistration eventRegistration, IoEvent event) {
         try {
             readInput();
             if (queue != null) {
                 drainQueue(queue);
             }
         } catch (IOException | RuntimeException e) {
-            channel.pipeline().fireExceptionCaught(e);
+            fail(e);
         }
     }
 
@@ -151,18 +201,41 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         return socket;
     }
 
+    /** Stops at once, although the channel's loop may close the descriptor later. */
     @Override
     public void close() {
+        releaseResources();
         channel.close();
     }
 
+    void fail(Exception cause) {
+        releaseResources();
+        channel.pipeline().fireExceptionCaught(cause);
+    }
+
+    private boolean isOpen() {
+        return codec != null && socket.isOpen();
+    }
+
+    private TlsRecordCodec getCodec() {
+        return Objects.requireNonNull(codec);
+    }
+
+    private void updateInterest() {
+        if (isOpen()) {
+            EpollIoOps reading = readingPaused ? EpollIoOps.NONE : EpollIoOps.EPOLLIN;
+            Objects.requireNonNull(registration).submit(queue == null ? reading : reading.with(EpollIoOps.EPOLLOUT));
+        }
+    }
+
     private void readInput() throws IOException {
-        for (int readCount = 0; readCount < MAX_READS_PER_EVENT && socket.isOpen(); readCount++) {
-            int byteCount = socket.recvAddress(codec.getCiphertextAddress(), 0, CIPHERTEXT_BUFFER_BYTES);
+        for (int readCount = 0; readCount < MAX_READS_PER_EVENT && !readingPaused && isOpen(); readCount++) {
+            TlsRecordCodec openCodec = getCodec();
+            int byteCount = socket.recvAddress(openCodec.getCiphertextAddress(), 0, CIPHERTEXT_BUFFER_BYTES);
             if (byteCount > 0) {
-                deliverData(codec.decrypt(byteCount));
+                deliverData(openCodec.decrypt(byteCount));
             }
-            if (byteCount < 0 || !codec.checkInputOpen()) {
+            if (byteCount < 0 || !openCodec.checkInputOpen()) {
                 close();
             }
             if (byteCount < CIPHERTEXT_BUFFER_BYTES) {
@@ -172,38 +245,40 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
     }
 
     private void deliverData(ByteBuffer data) throws IOException {
-        if (data.hasRemaining() && socket.isOpen()) {
-            listener.onData(data);
+        if (data.hasRemaining() && isOpen()) {
+            consumer.acceptData(data);
         }
     }
 
     private void sendCiphertext(int byteCount) throws IOException {
-        int sentBytes = queue == null ? socket.sendAddress(codec.getCiphertextAddress(), 0, byteCount) : 0;
+        int sentBytes = queue == null ? socket.sendAddress(getCodec().getCiphertextAddress(), 0, byteCount) : 0;
         if (sentBytes < byteCount) {
             if (queue == null) {
                 queue = Unpooled.buffer();
-                Objects.requireNonNull(registration).submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT));
+                updateInterest();
             }
-            queue.writeBytes(codec.getCiphertext().slice(sentBytes, byteCount - sentBytes));
+            queue.writeBytes(getCodec().getCiphertext().slice(sentBytes, byteCount - sentBytes));
+            queuedBytes = queue.readableBytes();
         }
     }
 
     private void drainQueue(ByteBuf unsent) throws IOException {
-        while (socket.isOpen() && unsent.isReadable()) {
+        while (isOpen() && unsent.isReadable()) {
             int byteCount = Math.min(unsent.readableBytes(), CIPHERTEXT_BUFFER_BYTES);
-            unsent.getBytes(unsent.readerIndex(), codec.getCiphertext().slice(0, byteCount));
-            int sentBytes = socket.sendAddress(codec.getCiphertextAddress(), 0, byteCount);
+            unsent.getBytes(unsent.readerIndex(), getCodec().getCiphertext().slice(0, byteCount));
+            int sentBytes = socket.sendAddress(getCodec().getCiphertextAddress(), 0, byteCount);
             unsent.skipBytes(sentBytes);
             bytesBeforeWaitingTask -= sentBytes;
             if (sentBytes < byteCount) {
                 break;
             }
         }
+        queuedBytes = unsent.readableBytes();
         if (unsent.isReadable()) {
             unsent.discardSomeReadBytes();
         } else {
             queue = null;
-            Objects.requireNonNull(registration).submit(EpollIoOps.EPOLLIN);
+            updateInterest();
         }
         Runnable task = waitingTask;
         if (task != null && bytesBeforeWaitingTask <= 0) {
@@ -212,12 +287,16 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         }
     }
 
-    private void releaseResources() {
+    synchronized void releaseResources() {
         if (registration != null) {
             registration.cancel();
         }
         queue = null;
         waitingTask = null;
-        codec.release();
+        queuedBytes = 0;
+        if (codec != null) {
+            codec.release();
+            codec = null;
+        }
     }
 }

@@ -1,31 +1,35 @@
 package io.bwbroker.node.network;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /**
  * The plaintext stream of a channel whose TLS handshake has succeeded. It ends when the channel closes, which only the
- * channel's close future reports. All methods run on the channel's event loop.
+ * channel's close future reports. Unless stated otherwise, methods run on the channel's event loop.
  */
-public abstract sealed class TlsSocket permits DirectTlsSocket, PipelineTlsSocket {
-    /** Is never called from a method of the socket, or after the channel has closed. */
+public abstract sealed class TlsSocket permits DirectTlsSocket, OffloadedTlsSocket, PipelineTlsSocket {
+    /** Is never called from a method of the socket, and no call begins after the channel has closed. */
     public interface Listener {
         /** Precedes all data. */
         void onOpen(TlsSocket socket);
 
-        /** {@code data} is valid only during the call. An exception is reported as a failure. */
+        /** Runs on the I/O thread. {@code data} is valid only during the call. An exception is reported as a failure. */
         void onData(ByteBuffer data) throws IOException;
     }
 
     /**
      * Must be called from the handshake completion event of the channel's {@code SslHandler}. Failures are passed to the
      * pipeline's {@code exceptionCaught}, which must close the channel.
+     *
+     * @param ioLoop the I/O thread, which may be the channel's loop. On NIO it is always the channel's loop.
      */
-    public static void open(Channel channel, Listener listener) {
+    public static void open(Channel channel, EventLoop ioLoop, Listener listener) {
         if (channel instanceof EpollSocketChannel epollChannel) {
-            DirectTlsSocket.detachChannel(epollChannel, listener);
+            DirectTlsSocket.detachChannel(epollChannel, ioLoop, listener);
         } else {
             PipelineTlsSocket.attachToChannel(channel, listener);
         }
@@ -36,6 +40,16 @@ public abstract sealed class TlsSocket permits DirectTlsSocket, PipelineTlsSocke
      * not fit. Neither argument is modified or retained. An I/O error closes the channel.
      */
     public abstract void write(byte[] header, ByteBuffer payload);
+
+    /** As {@link #write(byte[], ByteBuffer)}, but {@code encoder} creates the payload on the I/O thread. */
+    public void write(byte[] header, int payloadBytes, Supplier<ByteBuffer> encoder) {
+        write(header, encoder.get());
+    }
+
+    /** Is called from {@link Listener#onData}. The tasks run in order, possibly at once, and must not throw. */
+    public void runOnChannelLoop(Runnable task) {
+        task.run();
+    }
 
     public abstract long getQueuedBytes();
 

@@ -38,9 +38,9 @@ public final class Transports {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    /** Returns the loop that accepts connections and serves them until their peers have authenticated. */
-    public static EventLoop createEdgeLoop() {
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("edge", true), createIoHandlerFactory())
+    /** Returns a loop with a daemon thread of its own. */
+    public static EventLoop createEventLoop(String threadName) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), createIoHandlerFactory())
                 .next();
     }
 

@@ -42,6 +42,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     private @Nullable Future<?> handshakeTimeout;
     private long openTimeNs;
     private boolean established;
+    /** Belongs to the I/O thread, like {@code decoder}. */
+    private boolean firstFrameDecoded;
 
     ConnectionHandler(Connector connector, Channel channel, @Nullable PeerEndpoint dialledEndpoint) {
         this.connector = connector;
@@ -92,7 +94,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
             throw new CertificateException("expected " + endpoint.getName() + ", but reached " + name);
         }
         endpoint = namedEndpoint;
-        TlsSocket.open(channel, this);
+        TlsSocket.open(channel, connector.getIoLoop(), this);
     }
 
     @Override
@@ -116,23 +118,31 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
 
     @Override
     public int getMaxPayloadBytes() {
-        return established && endpoint != null ? endpoint.getLimits().maxPayloadBytes() : MAX_HELLO_BYTES;
+        return firstFrameDecoded && endpoint != null ? endpoint.getLimits().maxPayloadBytes() : MAX_HELLO_BYTES;
     }
 
     @Override
     public void onFrame(FrameType type, byte[] payload) throws IOException {
-        if (!channel.isOpen()) {
-            return;
-        }
-        if (endpoint == null || connection == null) {
+        PeerEndpoint peer = endpoint;
+        PeerConnection source = connection;
+        if (peer == null || source == null) {
             throw new ProtocolException(type + " frame before the end of the TLS handshake");
         }
+        // The first frame either establishes the connection or closes it.
+        PeerEndpoint.FrameTask task = firstFrameDecoded
+                ? peer.getListener().decodeFrame(source, type, payload)
+                : () -> handleHello(type, ByteBuffer.wrap(payload), peer, source);
+        firstFrameDecoded = true;
+        source.runOnStateThread(() -> runFrameTask(task));
+    }
+
+    private void runFrameTask(PeerEndpoint.FrameTask task) {
         try {
-            if (established) {
-                endpoint.getListener().onFrame(connection, type, payload);
-            } else {
-                handleHello(type, ByteBuffer.wrap(payload), endpoint, connection);
+            if (channel.isOpen()) {
+                task.run();
             }
+        } catch (IOException e) {
+            failConnection(e);
         } catch (RuntimeException | Error defect) {
             connector.reportFatalError(defect);
         }

@@ -3,6 +3,7 @@ package io.bwbroker.node.peer;
 import com.google.common.base.Throwables;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.network.DescriptorBudget;
+import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.network.UnauthenticatedChannels;
 import io.bwbroker.node.security.NodeIdentity;
@@ -42,6 +43,7 @@ final class Connector {
     private final NodeIdentity identity;
     private final EventLoop eventLoop;
     private final EventLoop edgeLoop;
+    private final EventLoop ioLoop;
     private final Executor worker;
     private final Function<PeerName, @Nullable PeerEndpoint> endpointFinder;
     private final Bootstrap clientBootstrap;
@@ -57,14 +59,14 @@ final class Connector {
     Connector(
             NodeConfig config,
             NodeIdentity identity,
-            EventLoop eventLoop,
-            EventLoop edgeLoop,
+            EventLoops loops,
             Executor worker,
             Function<PeerName, @Nullable PeerEndpoint> endpointFinder) {
         this.config = config;
         this.identity = identity;
-        this.eventLoop = eventLoop;
-        this.edgeLoop = edgeLoop;
+        this.eventLoop = loops.stateLoop();
+        this.edgeLoop = loops.edgeLoop();
+        this.ioLoop = loops.peerLoop();
         this.worker = worker;
         acceptor = new PeerAcceptor(this, identity);
         this.endpointFinder = endpointFinder;
@@ -74,6 +76,10 @@ final class Connector {
 
     EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    EventLoop getIoLoop() {
+        return ioLoop;
     }
 
     ChannelFuture bind() {

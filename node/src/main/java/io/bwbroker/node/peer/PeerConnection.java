@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The sending side of an authenticated connection. No method calls a listener. */
 final class PeerConnection {
@@ -50,16 +51,34 @@ final class PeerConnection {
 
     /** Writes the remaining bytes of {@code payload} to the socket at once, without modifying or retaining it. */
     void sendFrame(FrameType type, ByteBuffer payload) {
+        if (prepareHeader(type, payload.remaining())) {
+            socket.write(header, payload);
+        }
+    }
+
+    /** {@code encoder} runs on the I/O thread, and returns {@code payloadBytes} bytes. */
+    void sendFrame(FrameType type, int payloadBytes, Supplier<ByteBuffer> encoder) {
+        if (prepareHeader(type, payloadBytes)) {
+            socket.write(header, payloadBytes, encoder);
+        }
+    }
+
+    /** Is called on the I/O thread while it decodes a frame. */
+    void runOnStateThread(Runnable task) {
+        socket.runOnChannelLoop(task);
+    }
+
+    /** Closes the connection and returns false if it is above its buffer limit. */
+    private boolean prepareHeader(FrameType type, int payloadBytes) {
         if (socket.getQueuedBytes() > maxBufferedBytes) {
             close();
-            return;
+            return false;
         }
-        int payloadBytes = payload.remaining();
         for (int index = 0; index < Integer.BYTES; index++) {
             header[index] = (byte) (payloadBytes >>> (Byte.SIZE * (Integer.BYTES - 1 - index)));
         }
         header[Integer.BYTES] = (byte) type.getCode();
-        socket.write(header, payload);
+        return true;
     }
 
     /** Runs {@code task} once the kernel has accepted all earlier frames. At most one task may wait. */

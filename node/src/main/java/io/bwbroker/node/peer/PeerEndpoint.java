@@ -21,6 +21,15 @@ final class PeerEndpoint {
 
         /** An {@link IOException} reports a malformed frame and closes the connection. Any other one is fatal. */
         void onFrame(PeerConnection connection, FrameType type, byte[] payload) throws IOException;
+
+        /** Runs on the I/O thread, so it must use no mutable state of the node. The result runs on the state thread. */
+        default FrameTask decodeFrame(PeerConnection connection, FrameType type, byte[] payload) throws IOException {
+            return () -> onFrame(connection, type, payload);
+        }
+    }
+
+    interface FrameTask {
+        void run() throws IOException;
     }
 
     private final Connector connector;

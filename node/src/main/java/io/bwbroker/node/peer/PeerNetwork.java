@@ -3,6 +3,7 @@ package io.bwbroker.node.peer;
 import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.Directory;
@@ -12,7 +13,6 @@ import io.bwbroker.raft.replica.GroupTransport;
 import io.bwbroker.raft.replica.NetworkProbe;
 import io.bwbroker.raft.replica.Replica;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +31,11 @@ public final class PeerNetwork implements AutoCloseable {
     private final GroupConnections group;
     private final NeighbourSessions neighbours;
 
-    /** {@code edgeLoop} runs the incoming TLS handshakes, and {@code worker} the computations of the outgoing ones. */
-    public PeerNetwork(
-            NodeConfig config, NodeIdentity identity, EventLoop eventLoop, EventLoop edgeLoop, Executor worker) {
+    /** {@code worker} runs the computations of the outgoing TLS handshakes. */
+    public PeerNetwork(NodeConfig config, NodeIdentity identity, EventLoops loops, Executor worker) {
         this.identity = identity;
         domainId = config.domain();
-        connector = new Connector(config, identity, eventLoop, edgeLoop, worker, this::findEndpoint);
+        connector = new Connector(config, identity, loops, worker, this::findEndpoint);
         group = new GroupConnections(config, connector);
         neighbours = new NeighbourSessions(connector);
     }

@@ -5,6 +5,7 @@ import io.bwbroker.node.backup.RecoveryRoutes;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.ApiThreads;
+import io.bwbroker.node.http.ClientLoopHandler;
 import io.bwbroker.node.http.Dispatcher;
 import io.bwbroker.node.http.EdgeHandler;
 import io.bwbroker.node.http.Forwarder;
@@ -76,12 +77,17 @@ public final class ApiServer implements AutoCloseable {
                 limits,
                 routes,
                 counters);
-        connections = new ConnectionSet(threads.stateLoop(), limits, limits.maxBufferedBytes(), dispatcher);
+        EventLoop clientLoop = threads.loops().clientLoop();
+        connections = new ConnectionSet(
+                clientLoop,
+                limits,
+                limits.maxBufferedBytes(),
+                clientLoop == stateLoop ? dispatcher : new ClientLoopHandler(threads.loops(), routes, dispatcher));
         edgeConnections = new ConnectionSet(
-                threads.edgeLoop(),
+                threads.loops().edgeLoop(),
                 limits,
                 limits.maxBufferedBytes() / 8,
-                new EdgeHandler(threads, routes, counters, dispatcher, connections));
+                new EdgeHandler(threads.loops(), routes, dispatcher, connections));
     }
 
     /** Returns the table to which other packages add their routes. */
@@ -93,7 +99,7 @@ public final class ApiServer implements AutoCloseable {
     public ChannelFuture bind() {
         replica.addStatusListener(_ -> threads.stateLoop().execute(dispatcher::onStatusChanged));
         onConfigChanged();
-        ChannelFuture result = Transports.createServerBootstrap(threads.edgeLoop())
+        ChannelFuture result = Transports.createServerBootstrap(threads.loops().edgeLoop())
                 .childHandler(new ConnectionAcceptor(edgeConnections, connections, identity::getApiServerContext))
                 .bind(config.getListenHost(), config.getLocalMember().apiPort());
         listener = result.channel();
@@ -112,7 +118,8 @@ public final class ApiServer implements AutoCloseable {
             listener.close().awaitUninterruptibly();
         }
         dispatcher.close();
-        connections.close();
-        threads.edgeLoop().execute(edgeConnections::close);
+        // The responses of the dispatcher reach the connections first.
+        threads.stateLoop().execute(() -> threads.loops().clientLoop().execute(connections::close));
+        threads.loops().edgeLoop().execute(edgeConnections::close);
     }
 }

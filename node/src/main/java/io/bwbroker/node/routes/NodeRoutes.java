@@ -114,8 +114,9 @@ public final class NodeRoutes {
         } else {
             call.respond(describeStatus(202));
             // The response is flushed first: a follower abandons its forwarded calls when the leader changes.
-            stateLoop.execute(
-                    targetIndex < 0 ? replica::transferLeadership : () -> replica.transferLeadership(targetIndex));
+            Runnable transfer =
+                    targetIndex < 0 ? replica::transferLeadership : () -> replica.transferLeadership(targetIndex);
+            call.getExchange().setCloseListener(() -> stateLoop.execute(transfer));
         }
     }
 

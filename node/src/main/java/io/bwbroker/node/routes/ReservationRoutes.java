@@ -40,21 +40,24 @@ public final class ReservationRoutes {
     }
 
     public void addTo(RouteTable routes) {
-        routes.add(new Route("PUT", RESERVATION_PATTERN, CUSTOMER, this::putReservation));
+        routes.add(Route.createWithParser(
+                "PUT", RESERVATION_PATTERN, CUSTOMER, ReservationRequests::parseRequest, this::putReservation));
         routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
-        routes.add(new Route("POST", "/v1/quotes", CUSTOMER, this::createQuote));
+        routes.add(Route.createWithParser(
+                "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote));
         routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
                 .withQueryParameters(
                         "after", "limit", "outcome", "state", "source", "destination", "label", "from", "to"));
         routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
-        routes.add(new Route("PUT", GROUP_PATTERN, CUSTOMER, this::putGroup).withMaxBodyBytes(MAX_GROUP_BODY_BYTES));
+        routes.add(
+                Route.createWithParser("PUT", GROUP_PATTERN, CUSTOMER, ReservationRequests::parseGroup, this::putGroup)
+                        .withMaxBodyBytes(MAX_GROUP_BODY_BYTES));
         routes.add(new Route("GET", GROUP_PATTERN, CUSTOMER, this::getGroup));
     }
 
-    private void putReservation(ApiCall call) {
+    private void putReservation(ApiCall call, ReservationRequest request) {
         String requestId = call.getParameter();
-        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
         call.<Reservation>callBroker(
                 callback -> broker.reserve(getCustomer(call), requestId, request, callback), reservation -> {
                     counters.countSetup(reservation, call.getElapsedNanos());
@@ -62,9 +65,8 @@ public final class ReservationRoutes {
                 });
     }
 
-    private void putGroup(ApiCall call) {
+    private void putGroup(ApiCall call, Map<String, ReservationRequest> requests) {
         String groupId = call.getParameter();
-        Map<String, ReservationRequest> requests = ReservationRequests.parseGroup(call.getBody());
         call.<GroupStatus>callBroker(
                 callback -> broker.reserveGroup(getCustomer(call), groupId, requests, callback), group -> {
                     group.getReservationsList().forEach(member -> counters.countSetup(member, call.getElapsedNanos()));
@@ -83,13 +85,12 @@ public final class ReservationRoutes {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
-                reservation -> call.respond(
-                        Response.createJson(200, json -> ReservationDocuments.writeCredits(json, reservation))));
+                reservation -> call.respondJson(200, json -> ReservationDocuments.writeCredits(json, reservation)));
     }
 
     private void sendGroup(ApiCall call, int status, GroupStatus group) {
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respond(Response.createJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS)));
+        call.respondJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
     }
 
     private static int getStatus(String outcome) {
@@ -128,11 +129,10 @@ public final class ReservationRoutes {
         }
     }
 
-    private void createQuote(ApiCall call) {
-        ReservationRequest request = ReservationRequests.parseRequest(call.getBody());
+    private void createQuote(ApiCall call, ReservationRequest request) {
         call.<Reservation>callBroker(
                 callback -> broker.quote(getCustomer(call), request, callback),
-                quote -> call.respond(Response.createJson(200, json -> ReservationDocuments.writeQuote(json, quote))));
+                quote -> call.respondJson(200, json -> ReservationDocuments.writeQuote(json, quote)));
     }
 
     private void listReservations(ApiCall call) {
@@ -153,8 +153,7 @@ public final class ReservationRoutes {
 
     private void sendDocument(ApiCall call, int status, Reservation reservation) {
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respond(Response.createJson(
-                status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS)));
+        call.respondJson(status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS));
     }
 
     private static String getCustomer(ApiCall call) {

@@ -82,7 +82,7 @@ class TlsSocketTest {
         @Override
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event == SslHandshakeCompletionEvent.SUCCESS) {
-                TlsSocket.open(channel, this);
+                TlsSocket.open(channel, eventLoop, this);
             }
         }
 

@@ -12,10 +12,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The neighbours a and b, and the domain c, which is linked only to b. No test may leave a fatal error. */
 @Timeout(3 * TestPeer.TIMEOUT_S)
+@ParameterizedClass(name = "ioThreads={0}")
+@ValueSource(booleans = {false, true})
 abstract class PeerTestBase {
+    @Parameter
+    boolean useIoThreads;
+
     TestDomain domainA;
     TestDomain domainB;
     TestDomain domainC;
@@ -36,7 +44,7 @@ abstract class PeerTestBase {
     }
 
     TestPeer startPeer(TestDomain domain, int index, Directory initialDirectory) throws IOException {
-        TestPeer peer = new TestPeer(domain.createConfig(index), initialDirectory);
+        TestPeer peer = new TestPeer(domain.createConfig(index), initialDirectory, useIoThreads);
         peers.add(peer);
         return peer;
     }

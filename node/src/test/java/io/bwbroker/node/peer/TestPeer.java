@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.node.config.NodeConfig;
+import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.NodeIdentity;
 import io.bwbroker.proto.Directory;
@@ -38,12 +39,13 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
     final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
     private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(1, Transports.createIoHandlerFactory()).next();
-    private final EventLoop edgeLoop = Transports.createEdgeLoop();
+    private final EventLoops loops;
     private CountDownLatch resumeLatch = new CountDownLatch(0);
 
-    TestPeer(NodeConfig config, Directory directory) {
+    TestPeer(NodeConfig config, Directory directory, boolean useIoThreads) {
+        loops = EventLoops.create(eventLoop, useIoThreads);
         this.config = config;
-        network = new PeerNetwork(config, NodeIdentity.load(config), eventLoop, edgeLoop, ForkJoinPool.commonPool());
+        network = new PeerNetwork(config, NodeIdentity.load(config), loops, ForkJoinPool.commonPool());
         callOnLoop(() -> {
                     network.setNeighbourListener(this);
                     network.setFatalErrorHandler(fatalErrors::add);
@@ -130,7 +132,7 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
         if (!eventLoop.isShuttingDown()) {
             resume();
             runOnLoop(network::close);
-            edgeLoop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
+            loops.edgeLoop().shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
             eventLoop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }

@@ -18,6 +18,7 @@ abstract class DomainFixture {
     Path directory;
 
     TestDomain domain;
+    boolean useIoThreads;
     long requestTimeoutMs = LONG_TIMEOUT_MS;
     long writeTimeoutMs = LONG_TIMEOUT_MS;
     long idleTimeoutMs = LONG_TIMEOUT_MS;
@@ -41,7 +42,8 @@ abstract class DomainFixture {
                         maxConnectionCount,
                         maxBufferedBytes,
                         maxCallCount,
-                        maxListingCount));
+                        maxListingCount),
+                useIoThreads);
     }
 
     @AfterEach

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connections before and during their move to the state thread. */
-class EdgeLoopTest extends DomainFixture {
+class EdgeLoopTest extends ThreadingFixture {
     @ParameterizedTest
     @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
     void handshakesAndRejectsWithoutStateThread(HttpClient.Version version) throws Exception {

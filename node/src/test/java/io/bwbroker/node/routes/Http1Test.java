@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class Http1Test extends DomainFixture {
+class Http1Test extends ThreadingFixture {
     private static final Pattern STATUS_LINE = Pattern.compile("HTTP/1\\.1 (\\d{3}) ");
     private static final String CLOSE = "Connection: close";
     private static final String EXPECT_CONTINUE = "Expect: 100-continue";

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class Http2Test extends DomainFixture {
+class Http2Test extends ThreadingFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void bulkCancellationEndsNeitherConnectionNorSetups(int nodeIndex) throws Exception {

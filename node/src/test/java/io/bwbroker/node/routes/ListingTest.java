@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long listings. Node 0 leads, and node 1 forwards. */
-class ListingTest extends DomainFixture {
+class ListingTest extends ThreadingFixture {
     /** About 60 MB of JSON, far more than the socket buffers hold. */
     private static final int LARGE_ROW_COUNT = 300_000;
 

@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class OperatorApiTest extends DomainFixture {
+class OperatorApiTest extends ThreadingFixture {
     private ApiClient operator;
     private ApiClient customer;
 

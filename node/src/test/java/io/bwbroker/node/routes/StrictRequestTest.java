@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No route ignores a part of a request. Node 0 leads, and node 1 forwards. */
-class StrictRequestTest extends DomainFixture {
+class StrictRequestTest extends ThreadingFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void everyRouteRejectsUnknownAndRepeatedParametersAndUnexpectedBody(int nodeIndex) throws Exception {

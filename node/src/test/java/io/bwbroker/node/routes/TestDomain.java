@@ -9,6 +9,7 @@ import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.ApiThreads;
 import io.bwbroker.node.http.transport.ApiLimits;
 import io.bwbroker.node.json.ProtoJson;
+import io.bwbroker.node.network.EventLoops;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.security.CertificateAuthority;
 import io.bwbroker.node.security.NodeIdentity;
@@ -80,7 +81,7 @@ final class TestDomain implements AutoCloseable {
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, Transports.createIoHandlerFactory());
     private final EventLoop eventLoop = group.next();
-    private final EventLoop edgeLoop = Transports.createEdgeLoop();
+    private final EventLoops loops;
     private final ExecutorService worker = Executors.newSingleThreadExecutor();
     private final SSLContext sslContext = SSLContext.getInstance("TLS");
     private final List<ApiClient> clients = new ArrayList<>();
@@ -90,7 +91,8 @@ final class TestDomain implements AutoCloseable {
     private TestNode leader;
     private int term;
 
-    TestDomain(Path directory, int nodeCount, ApiLimits limits) throws Exception {
+    TestDomain(Path directory, int nodeCount, ApiLimits limits, boolean useIoThreads) throws Exception {
+        loops = EventLoops.create(eventLoop, useIoThreads);
         List<Member> members = createMembers(nodeCount);
         DomainConfig bootstrap = createBootstrap(members);
         Path caFile = directory.resolve("ca.pem");
@@ -115,7 +117,7 @@ final class TestDomain implements AutoCloseable {
             node.server = new ApiServer(
                     config,
                     NodeIdentity.load(config),
-                    new ApiThreads(eventLoop, edgeLoop, worker, fatalErrors::add),
+                    new ApiThreads(loops, worker, fatalErrors::add),
                     node.broker,
                     node.store,
                     node,
@@ -224,8 +226,10 @@ final class TestDomain implements AutoCloseable {
         clients.forEach(client -> client.http().shutdownNow());
         run(() -> nodes.forEach(TestNode::close));
         worker.close();
-        edgeLoop.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
-        group.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
+        run(() -> {});
+        for (EventLoop loop : List.of(loops.edgeLoop(), loops.clientLoop(), loops.peerLoop(), eventLoop)) {
+            loop.shutdownGracefully(0, 10, TimeUnit.SECONDS).syncUninterruptibly();
+        }
         assertThat(fatalErrors).isEmpty();
     }
 

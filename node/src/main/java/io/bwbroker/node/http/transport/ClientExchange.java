@@ -30,7 +30,9 @@ public abstract class ClientExchange implements Exchange {
     private long writeStartMs = NOT_WAITING;
     private boolean received;
     private boolean responding;
-    private boolean closed;
+    /** {@link RelayedExchange} reads it on the state thread. */
+    private volatile boolean closed;
+
     private @Nullable Response rejection;
     private @Nullable Runnable closeListener;
 

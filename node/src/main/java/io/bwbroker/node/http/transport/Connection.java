@@ -116,6 +116,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
+    Object getCaller() {
+        return caller;
+    }
+
     long getBufferedBytes() {
         return bufferedBytes;
     }
@@ -217,6 +221,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    void fail(Throwable cause) {
         if (cause instanceof VirtualMachineError) {
             connectionSet.getHandler().reportFatalError(cause);
         }

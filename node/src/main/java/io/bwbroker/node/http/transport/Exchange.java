@@ -1,6 +1,7 @@
 package io.bwbroker.node.http.transport;
 
 import io.netty.util.AsciiString;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,16 @@ public interface Exchange {
 
     boolean isClosed();
 
-    /** {@code listener} runs when the response is complete or the client is gone; at once if that has happened. */
+    /** {@code listener} runs when the response is complete or the client is gone, also if that has happened. */
     void setCloseListener(Runnable listener);
 
     /** Sends {@code response}, or aborts the exchange if a streamed response has begun. */
     void respond(Response response);
+
+    /** As {@link #respond}, but {@code encoder} runs on the connection's loop, so it may read only immutable values. */
+    default void encodeAndRespond(Supplier<Response> encoder) {
+        respond(encoder.get());
+    }
 
     /** Begins a 200 response of unknown length. */
     void beginStream(CharSequence contentType);

@@ -20,6 +20,7 @@ final class TurnScheduler {
     private long usedNanos;
     private long startNanos;
     private boolean running;
+    private boolean paused;
     private boolean sliceScheduled;
 
     TurnScheduler(EventLoop eventLoop) {
@@ -31,7 +32,15 @@ final class TurnScheduler {
     }
 
     boolean hasTime() {
-        return usedNanos + (running ? System.nanoTime() - startNanos : 0) < SLICE_NANOS;
+        return !paused && usedNanos + (running ? System.nanoTime() - startNanos : 0) < SLICE_NANOS;
+    }
+
+    /** While it is paused, all work waits. */
+    void setPaused(boolean newPaused) {
+        if (paused && !newPaused) {
+            scheduleSlice();
+        }
+        paused = newPaused;
     }
 
     /** The time until {@link #endWork} counts toward the slice. Calls do not nest. */
