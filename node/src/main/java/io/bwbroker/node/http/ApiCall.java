@@ -31,15 +31,17 @@ public final class ApiCall {
     private final ApiThreads threads;
     private final Exchange exchange;
     private final RouteTable.Match match;
+    private final CallBudget.Share share;
     private final long startNanos = System.nanoTime();
     private Credential credential = Credential.getDefaultInstance();
     private boolean finished;
 
-    ApiCall(Dispatcher dispatcher, ApiThreads threads, Exchange exchange, RouteTable.Match match) {
+    ApiCall(Dispatcher dispatcher, ApiThreads threads, Exchange exchange, RouteTable.Match match, CallBudget.Share share) {
         this.dispatcher = dispatcher;
         this.threads = threads;
         this.exchange = exchange;
         this.match = match;
+        this.share = share;
     }
 
     public Exchange getExchange() {
@@ -183,7 +185,7 @@ public final class ApiCall {
     void finish() {
         if (!finished) {
             finished = true;
-            dispatcher.releaseCall(exchange);
+            dispatcher.releaseCall(share);
         }
     }
 

@@ -48,12 +48,12 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private final ApiCounters counters;
     private final LeaderLocator leaderLocator;
     private final Forwarder forwarder;
+    private final CallBudget budget;
     private final Authenticator authenticator = new Authenticator();
     private volatile PublishedView publishedView = new PublishedView(DomainConfig.getDefaultInstance(), null);
     private List<HeldCall> heldCalls = new ArrayList<>();
     private @Nullable CachedProblem lastProblem;
     private boolean retryScheduled;
-    private int callWeight;
     private int tokenRecheckCount;
 
     public Dispatcher(
@@ -71,6 +71,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
         this.counters = counters;
         this.leaderLocator = leaderLocator;
         this.forwarder = forwarder;
+        this.budget = new CallBudget(limits.maxCallCount());
     }
 
     @Override
@@ -86,12 +87,14 @@ public final class Dispatcher implements ConnectionSet.Handler {
     }
 
     void dispatchRequest(Exchange exchange, RouteTable.Match match) {
+        Credential credential = findLocalCredential(exchange);
+        CallBudget.Share share = CallBudget.computeShare(exchange, credential);
         if (match.route().access() == Access.PUBLIC) {
-            admitCall(exchange, match).runHandler(Credential.getDefaultInstance());
-        } else if (callWeight >= limits.maxCallCount()) {
-            exchange.respond(Problems.OVERLOADED);
+            admitCall(exchange, match, share).runHandler(Credential.getDefaultInstance());
+        } else if (budget.hasRoom(share.caller(), match.route().lowPriority())) {
+            dispatchCall(admitCall(exchange, match, share), credential);
         } else {
-            dispatchCall(admitCall(exchange, match));
+            exchange.respond(Problems.OVERLOADED);
         }
     }
 
@@ -106,9 +109,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
 
     @Override
     public int getMaxBodyBytes(Exchange exchange) {
-        return routes.getMaxBodyBytes(
-                exchange,
-                authenticator.findCredential(exchange, broker.getLocalView().getConfig()));
+        return routes.getMaxBodyBytes(exchange, findLocalCredential(exchange));
     }
 
     @Override
@@ -155,8 +156,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
         broker.read(query, callback);
     }
 
-    void releaseCall(Exchange exchange) {
-        callWeight -= getWeight(exchange);
+    void releaseCall(CallBudget.Share share) {
+        budget.removeShare(share);
     }
 
     /** An overloaded broker repeats one failure, so the last one is cached. */
@@ -180,19 +181,17 @@ public final class Dispatcher implements ConnectionSet.Handler {
         return Response.createProblem(status, failure.field(), failure.detail());
     }
 
-    private ApiCall admitCall(Exchange exchange, RouteTable.Match match) {
-        callWeight += getWeight(exchange);
-        return new ApiCall(this, threads, exchange, match);
+    private ApiCall admitCall(Exchange exchange, RouteTable.Match match, CallBudget.Share share) {
+        budget.addShare(share);
+        return new ApiCall(this, threads, exchange, match, share);
     }
 
-    private static int getWeight(Exchange exchange) {
-        return 1 + exchange.getRequestBytes() / 1_024;
+    private @Nullable Credential findLocalCredential(Exchange exchange) {
+        return authenticator.findCredential(exchange, broker.getLocalView().getConfig());
     }
 
-    private void dispatchCall(ApiCall call) {
+    private void dispatchCall(ApiCall call, @Nullable Credential credential) {
         if (leaderLocator.isLeading()) {
-            Credential credential = authenticator.findCredential(
-                    call.getExchange(), broker.getLocalView().getConfig());
             if (credential == null) {
                 recheckToken(call);
             } else {
@@ -258,7 +257,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
                     && (exchange.isForwarded() || exchange.getMethod().equals("GET"))) {
                 held.call().finish();
             } else {
-                dispatchCall(held.call());
+                dispatchCall(held.call(), findLocalCredential(exchange));
             }
         }
     }

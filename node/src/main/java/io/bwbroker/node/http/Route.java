@@ -15,6 +15,7 @@ import java.util.function.Function;
  *
  * @param pattern a path in which at most one segment is a parameter, written in braces
  * @param repeatable whether the call may run again when a leader failed before its outcome was known
+ * @param lowPriority whether an overloaded node sheds the call before its caller's other calls
  * @param maxBodyBytes 0 if the route takes no body
  * @param handler its result runs on the state thread, and on the leader unless {@code access} is {@code PUBLIC}; it may throw
  *     {@code InvalidInputException}
@@ -24,6 +25,7 @@ public record Route(
         String pattern,
         Access access,
         boolean repeatable,
+        boolean lowPriority,
         List<String> queryParameters,
         int maxBodyBytes,
         Handler handler) {
@@ -47,6 +49,7 @@ public record Route(
                 pattern,
                 access,
                 true,
+                false,
                 List.of(),
                 method.equals("GET") || method.equals("DELETE") ? 0 : ApiLimits.MAX_BODY_BYTES,
                 _ -> handler);
@@ -55,23 +58,27 @@ public record Route(
     /** {@code parser} may run on an I/O thread, before the call is authorized, so it must have no effect. */
     public static <T> Route createWithParser(
             String method, String pattern, Access access, Function<byte[], T> parser, BiConsumer<ApiCall, T> handler) {
-        return new Route(method, pattern, access, true, List.of(), ApiLimits.MAX_BODY_BYTES, body -> {
+        return new Route(method, pattern, access, true, false, List.of(), ApiLimits.MAX_BODY_BYTES, body -> {
             T value = parser.apply(body);
             return call -> handler.accept(call, value);
         });
     }
 
     public Route withoutRepetition() {
-        return new Route(method, pattern, access, false, queryParameters, maxBodyBytes, handler);
+        return new Route(method, pattern, access, false, lowPriority, queryParameters, maxBodyBytes, handler);
+    }
+
+    public Route withLowPriority() {
+        return new Route(method, pattern, access, repeatable, true, queryParameters, maxBodyBytes, handler);
     }
 
     public Route withQueryParameters(String... names) {
-        return new Route(method, pattern, access, repeatable, List.of(names), maxBodyBytes, handler);
+        return new Route(method, pattern, access, repeatable, lowPriority, List.of(names), maxBodyBytes, handler);
     }
 
     /** A limit above {@link ApiLimits#MAX_BODY_BYTES} applies only to a caller whose token permits the call. */
     public Route withMaxBodyBytes(int byteCount) {
-        return new Route(method, pattern, access, repeatable, queryParameters, byteCount, handler);
+        return new Route(method, pattern, access, repeatable, lowPriority, queryParameters, byteCount, handler);
     }
 
     boolean permits(Credential credential) {

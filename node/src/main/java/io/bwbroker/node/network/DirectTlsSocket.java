@@ -12,6 +12,7 @@ import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -183,10 +184,13 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         }
     }
 
-    /** Does not need the event's type: a read also reports hang-ups and errors, and a queue implies EPOLLOUT. */
+    /** Rarely needs the event's type: a read or write also reports hang-ups and errors, and a queue implies EPOLLOUT. */
     @Override
     public synchronized void handle(IoRegistration eventRegistration, IoEvent event) {
         try {
+            if (readingPaused && queue == null && isHangUp(event)) {
+                close();
+            }
             readInput();
             if (queue != null) {
                 drainQueue(queue);
@@ -213,6 +217,11 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
         channel.pipeline().fireExceptionCaught(cause);
     }
 
+    private static boolean isHangUp(IoEvent event) {
+        EpollIoOps events = ((EpollIoEvent) event).ops();
+        return !events.contains(EpollIoOps.EPOLLIN) && !events.contains(EpollIoOps.EPOLLOUT);
+    }
+
     private boolean isOpen() {
         return codec != null && socket.isOpen();
     }
@@ -223,7 +232,8 @@ final class DirectTlsSocket extends TlsSocket implements EpollIoHandle {
 
     private void updateInterest() {
         if (isOpen()) {
-            EpollIoOps reading = readingPaused ? EpollIoOps.NONE : EpollIoOps.EPOLLIN;
+            // Netty cannot resume a registration after EpollIoOps.NONE. Errors and hang-ups are always reported.
+            EpollIoOps reading = readingPaused ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN;
             Objects.requireNonNull(registration).submit(queue == null ? reading : reading.with(EpollIoOps.EPOLLOUT));
         }
     }

@@ -33,6 +33,26 @@ class GroupConnectionsTest extends PeerTestBase {
     }
 
     @Test
+    void deliversBacklogAfterStateThreadStalls() throws Exception {
+        TestPeer first = startPeer(domainA, 0, createDirectory());
+        TestPeer second = startPeer(domainA, 1, createDirectory());
+        first.waitForLastEvent("+1");
+        second.waitForLastEvent("+0");
+        int messageCount = 32;
+
+        second.pause();
+        for (int index = 0; index < messageCount; index++) {
+            ByteBuffer message = ByteBuffer.allocate(64 << 10).putInt(0, index);
+            first.runOnLoop(() -> first.network.getGroupTransport().send(1, message));
+        }
+        second.resume();
+
+        for (int index = 0; index < messageCount; index++) {
+            assertThat(second.messages.take().getInt()).isEqualTo(index);
+        }
+    }
+
+    @Test
     void simultaneousDialsYieldConnectionsThatNeverOverlap() throws IOException {
         TestPeer first = startPeer(domainA, 0);
         TestPeer second = startPeer(domainA, 1);

@@ -132,8 +132,9 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
         if (!eventLoop.isShuttingDown()) {
             resume();
             runOnLoop(network::close);
-            loops.edgeLoop().shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
-            eventLoop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
+            for (EventLoop loop : List.of(loops.edgeLoop(), eventLoop, loops.peerLoop(), loops.clientLoop())) {
+                loop.shutdownGracefully(0, TIMEOUT_S, TimeUnit.SECONDS).syncUninterruptibly();
+            }
         }
     }
 

@@ -62,7 +62,8 @@ class Http2Test extends ThreadingFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void shedsCallsAboveLimitEvenIfCancelled(int nodeIndex) throws Exception {
-        maxCallCount = 10;
+        maxCallCount = 12;
+        int callerLimit = 9;
         startDomain(2);
         domain.logStalled = true;
         try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
@@ -70,11 +71,16 @@ class Http2Test extends ThreadingFixture {
                 socket.writeCancel(socket.writeRequest("PUT", "/v1/reservations/r" + index, CUSTOMER_TOKEN, BODY));
             }
             socket.flush();
-            waitUntil(() -> domain.getOpenReservationCount(0) == maxCallCount);
+            waitUntil(() -> domain.getOpenReservationCount(0) == callerLimit);
         }
         ApiClient client = domain.createClient(nodeIndex, HTTP_2, CUSTOMER_TOKEN);
         client.reserve("shed", BODY).expectJson(429);
         client.get("/v1/status").expectJson(200);
+        try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
+            socket.writeRequest("PUT", "/v1/reservations/other", TestDomain.OTHER_CUSTOMER_TOKEN, BODY);
+            socket.flush();
+            waitUntil(() -> domain.getOpenReservationCount(0) == callerLimit + 1);
+        }
         domain.logStalled = false;
         waitUntil(() -> client.get("/v1/reservations/shed").getStatus() == 404);
     }

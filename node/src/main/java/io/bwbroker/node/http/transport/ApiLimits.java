@@ -12,7 +12,8 @@ import io.bwbroker.node.network.DescriptorBudget;
  * @param listingTimeoutMs for a whole listing, which pins a store snapshot
  * @param maxBufferedBytes of requests and unsent responses, over all authenticated connections; the others
  *     share an eighth of that
- * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call
+ * @param maxCallCount of unanswered calls, where each KiB of a request counts as a further call; one
+ *     caller gets at most three quarters
  * @param maxListingCount of unfinished listings of one caller
  */
 public record ApiLimits(

@@ -259,11 +259,9 @@ public abstract class ClientExchange implements Exchange {
         if (leaderUrl != null) {
             addHeader(LEADER_HEADER, leaderUrl);
         }
+        int retryDelayS = connection.getConnectionSet().countResponse(status);
         if (status == 429) {
-            addHeader(
-                    HttpHeaderNames.RETRY_AFTER,
-                    AsciiString.of(
-                            Integer.toString(connection.getConnectionSet().countShedRequest())));
+            addHeader(HttpHeaderNames.RETRY_AFTER, AsciiString.of(Integer.toString(retryDelayS)));
         } else if (status == 503) {
             addHeader(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
         } else if (status == 401) {
@@ -272,7 +270,6 @@ public abstract class ClientExchange implements Exchange {
             addHeader(HttpHeaderNames.ALLOW, allow);
         }
         writeHeaders();
-        connection.getConnectionSet().getHandler().countResponse(status);
     }
 
     /** Returns false if the exchange is closed. */

@@ -34,7 +34,7 @@ public final class ConnectionSet {
         void reportFatalError(Throwable error);
     }
 
-    private final RetryDelay retryDelay = new RetryDelay();
+    private final RetryDelay retryDelay = new RetryDelay(readClockMs());
     private final EventLoop eventLoop;
     private final ApiLimits limits;
     private final Handler handler;
@@ -142,8 +142,17 @@ public final class ConnectionSet {
         }
     }
 
-    /** Returns the seconds after which the client of a shed request should retry. */
-    int countShedRequest() {
-        return retryDelay.countShedRequest(getTimeMs());
+    /** Counts a response. For a 429 it returns the seconds after which the client should retry, and otherwise 0. */
+    int countResponse(int status) {
+        handler.countResponse(status);
+        if (status == 429) {
+            return retryDelay.countShedRequest(readClockMs());
+        }
+        retryDelay.countServedRequest(readClockMs());
+        return 0;
+    }
+
+    private static long readClockMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

@@ -1,25 +1,43 @@
 package io.bwbroker.node.http.transport;
 
 /**
- * Chooses the {@code Retry-After} of a 429. Each retry of a shed request costs CPU too, so with a fixed delay a large
- * backlog of clients would leave none for the requests that were taken. See journal/overload.md.
+ * Chooses the {@code Retry-After} of a 429. Each shed request gets the next free time slot, so that the retries return
+ * at twice the rate at which the node serves, however many clients wait. See journal/overload.md.
  */
 final class RetryDelay {
-    private static final int MAX_DELAY_S = 5;
-    private static final int SHED_REQUESTS_PER_DELAY_S = 50;
-    private static final long WINDOW_MS = 1000;
+    private static final long MAX_DELAY_MS = 30_000;
+    private static final int MIN_SERVED_PER_S = 100;
+    private static final long WINDOW_MS = 1_000;
 
     private long windowStartMs;
-    private int shedCount;
-    private int previousShedCount;
+    private int servedCount;
+    private long previousServedPerS;
+    private double nextSlotMs;
 
-    /** Counts a shed request, and returns its delay in seconds, which grows with the recent rate of shedding. */
+    RetryDelay(long nowMs) {
+        windowStartMs = nowMs;
+        nextSlotMs = (double) nowMs;
+    }
+
+    /** Counts a response other than 429. */
+    void countServedRequest(long nowMs) {
+        advanceWindow(nowMs);
+        servedCount++;
+    }
+
+    /** Returns the delay of a shed request in seconds, from 1 to 30. */
     int countShedRequest(long nowMs) {
+        advanceWindow(nowMs);
+        double slotMs = 1_000.0 / (2 * Math.max(MIN_SERVED_PER_S, previousServedPerS));
+        nextSlotMs = Math.clamp(nextSlotMs + slotMs, (double) nowMs, (double) (nowMs + MAX_DELAY_MS));
+        return Math.max(1, (int) Math.ceil((nextSlotMs - nowMs) / 1_000));
+    }
+
+    private void advanceWindow(long nowMs) {
         if (nowMs - windowStartMs >= WINDOW_MS) {
-            previousShedCount = nowMs - windowStartMs < 2 * WINDOW_MS ? shedCount : 0;
-            shedCount = 0;
+            previousServedPerS = servedCount * 1_000L / (nowMs - windowStartMs);
+            servedCount = 0;
             windowStartMs = nowMs;
         }
-        return Math.min(MAX_DELAY_S, 1 + Math.max(shedCount++, previousShedCount) / SHED_REQUESTS_PER_DELAY_S);
     }
 }

@@ -1,0 +1,45 @@
+package io.bwbroker.node.http;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.bwbroker.node.http.transport.Exchange;
+import io.bwbroker.proto.Credential;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares the limit of unanswered calls between callers. A caller may hold a multiple of the weight that is still free,
+ * so the next caller always finds room.
+ */
+final class CallBudget {
+    /** The share of one call. {@code caller} is a customer ID, empty for operators, or {@link #UNKNOWN_CALLER}. */
+    record Share(String caller, int weight) {}
+
+    private static final String UNKNOWN_CALLER = "/unknown";
+    private static final int BYTES_PER_WEIGHT = 1_024;
+    private static final int FREE_WEIGHT_MULTIPLE = 3;
+
+    private final int maxWeight;
+    private final Multiset<String> weights = HashMultiset.create();
+
+    CallBudget(int maxWeight) {
+        this.maxWeight = maxWeight;
+    }
+
+    static Share computeShare(Exchange exchange, @Nullable Credential credential) {
+        return new Share(
+                credential == null ? UNKNOWN_CALLER : credential.getCustomer(),
+                1 + exchange.getRequestBytes() / BYTES_PER_WEIGHT);
+    }
+
+    boolean hasRoom(String caller, boolean lowPriority) {
+        return weights.count(caller) < (lowPriority ? 1 : FREE_WEIGHT_MULTIPLE) * (maxWeight - weights.size());
+    }
+
+    void addShare(Share share) {
+        weights.add(share.caller(), share.weight());
+    }
+
+    void removeShare(Share share) {
+        weights.remove(share.caller(), share.weight());
+    }
+}
