@@ -36,7 +36,12 @@ public final class ApiCall {
     private Credential credential = Credential.getDefaultInstance();
     private boolean finished;
 
-    ApiCall(Dispatcher dispatcher, ApiThreads threads, Exchange exchange, RouteTable.Match match, CallBudget.Share share) {
+    ApiCall(
+            Dispatcher dispatcher,
+            ApiThreads threads,
+            Exchange exchange,
+            RouteTable.Match match,
+            CallBudget.Share share) {
         this.dispatcher = dispatcher;
         this.threads = threads;
         this.exchange = exchange;

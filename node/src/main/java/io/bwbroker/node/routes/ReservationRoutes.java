@@ -45,7 +45,8 @@ public final class ReservationRoutes {
         routes.add(new Route("GET", RESERVATION_PATTERN, CUSTOMER, this::getReservation));
         routes.add(new Route("DELETE", RESERVATION_PATTERN, CUSTOMER, this::releaseReservation));
         routes.add(Route.createWithParser(
-                "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote).withLowPriority());
+                        "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote)
+                .withLowPriority());
         routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
                 .withQueryParameters(
                         "after", "limit", "outcome", "state", "source", "destination", "label", "from", "to"));
