@@ -2,26 +2,27 @@ package io.bwbroker.raft.storage;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.ledger.History;
+import com.sun.management.ThreadMXBean;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Decision;
-import io.bwbroker.proto.Hold;
-import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 
-/** Fills a store with five rows per request and measures it, on Linux (docs/storage.md). The argument is the request count. */
+/** Applies the setups of a transit domain and measures the store, on Linux (docs/storage.md). The argument is the setup count. */
 public final class StoreBenchmark {
-    private static final int REQUESTS_PER_ENTRY = 20;
+    private static final int REQUESTS_PER_ENTRY = 50;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final TestStateThread stateThread = new TestStateThread();
+    private final TransitLog log = new TransitLog();
     private final Random random = new Random(1);
     private long phaseStartNanos = System.nanoTime();
 
@@ -35,69 +36,61 @@ public final class StoreBenchmark {
         reportPhase("start");
         try (RocksStore store = RocksStore.open(directory, stateThread)) {
             reportPhase("create");
-            for (int seq = 1; seq <= requestCount; seq++) {
-                writeRequest(store, seq);
-                if (seq % REQUESTS_PER_ENTRY == 0) {
-                    store.markApplied(new LogPosition(seq, 1));
-                }
-                if (seq % (requestCount / 4) == 0) {
-                    reportPhase("write up to request " + seq);
-                }
+            DomainState state = new DomainState(TransitLog.DOMAIN_ID, store, _ -> {});
+            state.applyCommittedEntry(TransitLog.createBootstrapEntry());
+            for (int phase = 1; phase <= 4; phase++) {
+                applySetups(state, store, requestCount / 4);
+                reportPhase("apply up to setup " + phase * (requestCount / 4));
             }
             lookUpNewKeys(store);
         }
         reportPhase("close");
         try (RocksStore store = RocksStore.open(directory, stateThread)) {
             reportPhase("open");
-            AtomicInteger rowCount = new AtomicInteger();
-            new History(store).scanAllocations(0, _ -> rowCount.incrementAndGet() > 0);
-            Preconditions.checkState(rowCount.get() == requestCount, "rowCount=%s", rowCount);
-            reportPhase("scan all allocations");
+            int liveCount = new DomainState(TransitLog.DOMAIN_ID, store, _ -> {})
+                    .getLiveCounts()
+                    .getTotalCount();
+            Preconditions.checkState(liveCount == requestCount, "liveCount=%s", liveCount);
+            reportPhase("load the state");
             lookUpNewKeys(store);
             copyStore(store);
         }
     }
 
-    private void writeRequest(RocksStore store, int seq) {
-        String requestId = Long.toHexString(random.nextLong());
-        String reservationId = "d01/jelvane/" + requestId;
-        ByteString attempt =
-                ByteString.copyFromUtf8(seq + "/d01/d17/d23/d42/l001/l117/l342/stadium-001/studio-07/" + requestId);
-        Allocation allocation = Allocation.newBuilder()
-                .setReservationId(reservationId)
-                .addLinks("l" + random.nextInt(400))
-                .setMbps(2000 + random.nextInt(6000))
-                .setEndS(1_800_000_000 + seq / 3000 + random.nextInt(7200))
-                .build();
-        Decision decision = Decision.newBuilder()
-                .setSeq(seq)
-                .setReservationId(reservationId)
-                .setAttempt("d01/1/" + seq)
-                .build();
-        Hold hold = Hold.newBuilder()
-                .setAttempt(attempt)
-                .setDecision(decision)
-                .setAllocation(allocation)
-                .build();
-        LedgerEntry charge = LedgerEntry.newBuilder()
-                .setSeq(seq)
-                .setReservationId(reservationId)
-                .setAmountMicros(random.nextInt(100_000_000))
-                .build();
-        store.insert(Table.HOLD.createKey(seq), hold);
-        store.delete(Table.HOLD.createKey(Math.max(0, seq - 100)));
-        store.insert(Table.DECISION.createKey(seq), decision);
-        store.insert(Table.CHARGE.createKey(seq), charge);
-        store.insert(StoreKeys.createAllocationKey(allocation.getEndS(), seq), allocation);
-        store.put(
-                Table.SEGMENT.createKey(attempt),
-                Segment.newBuilder().setHold(hold).build());
-        store.put(
-                StoreKeys.createReservationKey("jelvane", requestId),
-                Reservation.newBuilder()
-                        .setRequestId(requestId)
-                        .setAttempt(attempt)
-                        .build());
+    /** Looks each new attempt up as a leader does, and applies each entry as a follower does. */
+    private void applySetups(DomainState state, RocksStore store, int setupCount) {
+        long lookupNanos = 0;
+        long applyNanos = 0;
+        long allocatedBytes = 0;
+        long backgroundNanos = -readBackgroundNanos();
+        for (int count = 0; count < setupCount; count += REQUESTS_PER_ENTRY) {
+            List<ByteString> attempts = new ArrayList<>();
+            byte[] entry = log.createEntry(REQUESTS_PER_ENTRY, attempts);
+            lookupNanos -= THREADS.getCurrentThreadCpuTime();
+            for (ByteString attempt : attempts) {
+                store.isResident(Table.SEGMENT.createKey(attempt));
+                Preconditions.checkState(store.get(Table.SEGMENT.createKey(attempt), Segment.parser()) == null);
+            }
+            long startNanos = THREADS.getCurrentThreadCpuTime();
+            allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+            state.applyCommittedEntry(entry);
+            store.markApplied(new LogPosition(store.getAppliedPosition().offset() + 1, 1));
+            allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+            lookupNanos += startNanos;
+            applyNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+        }
+        backgroundNanos += readBackgroundNanos();
+        System.out.printf(
+                "per setup: lookup_us=%.1f apply_us=%.1f other_threads_us=%.1f allocated_bytes=%d%n",
+                lookupNanos / 1e3 / setupCount,
+                applyNanos / 1e3 / setupCount,
+                backgroundNanos / 1e3 / setupCount,
+                allocatedBytes / setupCount);
+    }
+
+    private static long readBackgroundNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+                - THREADS.getCurrentThreadCpuTime();
     }
 
     private void lookUpNewKeys(RocksStore store) throws IOException {
