@@ -79,12 +79,14 @@ public final class OpenReservations {
         };
         Reservation previous = setOpen(key, open ? reservation : null);
         transaction.onRollback(() -> setOpen(key, previous));
-        transaction.put(key, reservation);
         if (previous != null) {
             transaction.delete(openKey);
         }
         if (open) {
+            transaction.put(key, reservation);
             transaction.insert(openKey, reservation);
+        } else {
+            transaction.putFinal(key, reservation);
         }
     }
 

@@ -15,7 +15,8 @@ public final class PendingEntry implements Transaction {
     private enum Kind {
         APPEND,
         INSERT,
-        PUT
+        PUT,
+        PUT_FINAL
     }
 
     /** A null value is a delete. A {@code visible} row is in {@code uncommittedRows}. */
@@ -70,6 +71,12 @@ public final class PendingEntry implements Transaction {
     }
 
     @Override
+    public void putFinal(ByteString key, MessageLite value) {
+        writes.add(new Write(key, value, Kind.PUT_FINAL, true));
+        uncommittedRows.put(key, value);
+    }
+
+    @Override
     public void delete(ByteString key) {
         writes.add(new Write(key, null, Kind.PUT, false));
     }
@@ -113,6 +120,8 @@ public final class PendingEntry implements Transaction {
                 store.append(write.key, write.value);
             } else if (write.kind == Kind.INSERT) {
                 store.insert(write.key, write.value);
+            } else if (write.kind == Kind.PUT_FINAL) {
+                store.putFinal(write.key, write.value);
             } else {
                 store.put(write.key, write.value);
             }

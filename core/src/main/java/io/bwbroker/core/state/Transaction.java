@@ -13,6 +13,8 @@ interface Transaction {
 
     void put(ByteString key, MessageLite value);
 
+    void putFinal(ByteString key, MessageLite value);
+
     void delete(ByteString key);
 
     /** {@code action} reverts an in-memory change. Actions run in reverse order if the records never commit. */
@@ -36,6 +38,11 @@ interface Transaction {
         @Override
         public void put(ByteString key, MessageLite value) {
             store.put(key, value);
+        }
+
+        @Override
+        public void putFinal(ByteString key, MessageLite value) {
+            store.putFinal(key, value);
         }
 
         @Override

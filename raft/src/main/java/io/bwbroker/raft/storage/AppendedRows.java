@@ -7,54 +7,62 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** The rows that one batch appends to one sequence, or to a table without sequences. */
+/** The serialized rows that one batch has in one sequence, or in a table without sequences. Later rows replace earlier ones. */
 final class AppendedRows {
+    private final RowArena arena;
     private final byte @Nullable [] floorKey;
-    private final List<Row> rows = new ArrayList<>();
-    private final Map<ByteString, byte[]> valuesByKey = new HashMap<>();
+    private final Map<ByteString, Integer> offsetsByKey = new HashMap<>();
+    private int[] offsets = new int[16];
+    private int rowCount;
+    private int indexedCount;
 
-    /** {@code floorKey} is no less than any earlier key of the sequence. If it is null, no row goes into a block. */
-    AppendedRows(byte @Nullable [] floorKey) {
+    /** {@code floorKey} is as in {@link BlockTable#putRows}. */
+    AppendedRows(RowArena arena, byte @Nullable [] floorKey) {
+        this.arena = arena;
         this.floorKey = floorKey;
     }
 
-    AppendedRows createCopy() {
-        AppendedRows copy = new AppendedRows(floorKey);
-        copy.rows.addAll(rows);
-        return copy;
+    AppendedRows createView(RowArena arenaView) {
+        AppendedRows view = new AppendedRows(arenaView, floorKey);
+        view.offsets = offsets;
+        view.rowCount = rowCount;
+        return view;
     }
 
-    void addRow(Row row) {
-        rows.add(row);
+    void addRow(int arenaOffset) {
+        if (rowCount == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * rowCount);
+        }
+        offsets[rowCount++] = arenaOffset;
     }
 
-    List<Row> getRows() {
+    List<Row> readRows(Predicate<byte[]> keyFilter) {
+        List<Row> rows = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            byte[] key = arena.readKey(offsets[index]);
+            if (keyFilter.test(key)) {
+                rows.add(new Row(key, arena.readValue(offsets[index])));
+            }
+        }
         return rows;
     }
 
-    /** Builds its index on demand, because a follower looks nothing up, and a leader rarely a recent row. */
+    /** Builds its index on demand, because a follower looks nothing up, and a leader rarely a recent row of a sequence. */
     byte @Nullable [] findValue(ByteString key) {
-        for (Row row : rows.subList(valuesByKey.size(), rows.size())) {
-            valuesByKey.put(UnsafeByteOperations.unsafeWrap(row.key()), row.value());
+        for (; indexedCount < rowCount; indexedCount++) {
+            int offset = offsets[indexedCount];
+            offsetsByKey.put(UnsafeByteOperations.unsafeWrap(arena.readKey(offset)), offset);
         }
-        return valuesByKey.get(key);
+        Integer offset = offsetsByKey.get(key);
+        return offset == null ? null : arena.readValue(offset);
     }
 
-    /** Writes the rows that extend the sequence as blocks, and the others singly. */
     void addTo(WriteBatch batch, BlockTable blocks) throws RocksDBException {
-        List<Row> run = new ArrayList<>(rows.size());
-        for (Row row : rows) {
-            if (floorKey != null && Arrays.compareUnsigned(row.key(), floorKey) > 0) {
-                run.add(row);
-            } else {
-                batch.put(row.key(), row.value());
-            }
-        }
-        run.sort(Row.KEY_ORDER);
-        blocks.putRows(batch, run);
+        blocks.putRows(batch, readRows(_ -> true), floorKey);
     }
 }

@@ -43,8 +43,24 @@ final class BlockTable {
         }
     }
 
-    /** {@code rows} are sorted, and no block has a key in their range. One thread at a time may call it. */
-    void putRows(WriteBatch batch, List<Row> rows) throws RocksDBException {
+    /**
+     * Writes the rows above {@code floorKey} as blocks, and the others singly. {@code rows} are of one sequence, and {@code
+     * floorKey} is no less than any of its stored keys, or null to write no block. One thread at a time may call it.
+     */
+    void putRows(WriteBatch batch, List<Row> rows, byte @Nullable [] floorKey) throws RocksDBException {
+        List<Row> run = new ArrayList<>();
+        for (Row row : rows) {
+            if (floorKey != null && Arrays.compareUnsigned(row.key(), floorKey) > 0) {
+                run.add(row);
+            } else {
+                batch.put(row.key(), row.value());
+            }
+        }
+        run.sort(Row.KEY_ORDER);
+        putRun(batch, run);
+    }
+
+    private void putRun(WriteBatch batch, List<Row> rows) throws RocksDBException {
         if (rows.size() < MIN_RUN_ROW_COUNT) {
             for (Row row : rows) {
                 batch.put(row.key(), row.value());

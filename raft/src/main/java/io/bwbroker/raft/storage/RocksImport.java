@@ -2,11 +2,14 @@ package io.bwbroker.raft.storage;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a new database in the background. An invalid chunk fails this import but not the store. */
@@ -88,9 +91,16 @@ final class RocksImport implements ReplicaStore.Import {
     }
 
     private void writeRows(List<Row> rows, LogPosition position) {
-        WriteBuffer buffer = new WriteBuffer();
-        rows.forEach(row -> buffer.appendRow(row, marks));
-        getDatabase().write(buffer, position);
+        Map<ByteString, List<Row>> rowsByPrefix =
+                rows.stream().collect(Collectors.groupingBy(row -> HighWaterMarks.getPrefix(row.key())));
+        Database.BatchContent content = (batch, blocks) -> {
+            for (Map.Entry<ByteString, List<Row>> group : rowsByPrefix.entrySet()) {
+                byte[] lastKey =
+                        Collections.max(group.getValue(), Row.KEY_ORDER).key();
+                blocks.putRows(batch, group.getValue(), marks.raiseMark(group.getKey(), lastKey));
+            }
+        };
+        getDatabase().write(content, position);
     }
 
     private Database getDatabase() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    private static final long BATCH_BYTES = 1 << 20;
+    private static final long BATCH_BYTES = 480 << 10;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -41,7 +41,8 @@ public final class RocksStore implements ReplicaStore {
     private final List<CompletableFuture<LogPosition>> requestedFlushes = new ArrayList<>();
     private Database database;
     private HighWaterMarks marks;
-    private WriteBuffer buffer = new WriteBuffer();
+    private WriteBuffer buffer = new WriteBuffer(new RowArena());
+    private RowArena spareArena = new RowArena();
     private LogPosition appliedPosition;
     private long queuedByteCount;
     private boolean hasUnmarkedWrites;
@@ -132,8 +133,18 @@ public final class RocksStore implements ReplicaStore {
 
     @Override
     public void append(ByteString key, MessageLite value) {
-        buffer.appendRow(new Row(key.toByteArray(), value.toByteArray()), marks);
+        buffer.appendRow(key.toByteArray(), value, marks);
         markWritten();
+    }
+
+    @Override
+    public void putFinal(ByteString key, MessageLite value) {
+        if (StoreKeys.hasSequences(key.byteAt(0))) {
+            put(key, value);
+        } else {
+            buffer.removeChange(key);
+            append(key, value);
+        }
     }
 
     @Override
@@ -178,7 +189,9 @@ public final class RocksStore implements ReplicaStore {
                 && (queuedBatches.getFirst().written().isDone() || queuedByteCount > MAX_QUEUED_BYTES)) {
             queuedBatches.getFirst().written().join();
             failureLatch.throwIfFailed();
-            queuedByteCount -= queuedBatches.removeFirst().buffer().getByteCount();
+            WriteBuffer written = queuedBatches.removeFirst().buffer();
+            queuedByteCount -= written.getByteCount();
+            spareArena = written.getArena().recycle(3 * BATCH_BYTES);
         }
         failureLatch.throwIfFailed();
     }
@@ -191,7 +204,8 @@ public final class RocksStore implements ReplicaStore {
                 CompletableFuture.runAsync(() -> runUnlessFailed(() -> target.write(batch, position)), writer);
         queuedBatches.add(new QueuedBatch(batch, written));
         queuedByteCount += batch.getByteCount();
-        buffer = new WriteBuffer();
+        buffer = new WriteBuffer(spareArena);
+        spareArena = new RowArena();
         return written;
     }
 
@@ -283,7 +297,7 @@ public final class RocksStore implements ReplicaStore {
         });
         database = newDatabase;
         marks = newDatabase.readMarks();
-        buffer = new WriteBuffer();
+        buffer = new WriteBuffer(new RowArena());
         queuedBatches.clear();
         queuedByteCount = 0;
         lastLookup = null;

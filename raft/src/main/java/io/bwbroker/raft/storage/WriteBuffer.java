@@ -17,8 +17,6 @@ import org.rocksdb.WriteBatch;
 final class WriteBuffer implements Database.BatchContent {
     private static final int CHANGE_OVERHEAD_BYTES = 96;
 
-    private static final int ROW_OVERHEAD_BYTES = 40;
-
     /** The latest value of a key, in one of two forms. Both are null for a deletion. */
     record Change(@Nullable MessageLite message, byte @Nullable [] serializedValue) {
         byte @Nullable [] toByteArray() {
@@ -33,12 +31,21 @@ final class WriteBuffer implements Database.BatchContent {
     private final Map<ByteString, AppendedRows> appendedRows = new HashMap<>();
 
     private final Map<ByteString, Update> updates = new HashMap<>();
-    private long byteCount;
+    private final RowArena arena;
+    private long updateByteCount;
+
+    WriteBuffer(RowArena arena) {
+        this.arena = arena;
+    }
+
+    RowArena getArena() {
+        return arena;
+    }
 
     /** Returns the present changes, for reading on one other thread at a time. */
     WriteBuffer createView() {
-        WriteBuffer view = new WriteBuffer();
-        appendedRows.forEach((prefix, rows) -> view.appendedRows.put(prefix, rows.createCopy()));
+        WriteBuffer view = new WriteBuffer(arena.createView());
+        appendedRows.forEach((prefix, rows) -> view.appendedRows.put(prefix, rows.createView(view.arena)));
         view.updates.putAll(updates);
         return view;
     }
@@ -59,11 +66,7 @@ final class WriteBuffer implements Database.BatchContent {
         Predicate<byte[]> inRange =
                 key -> Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
         for (AppendedRows rows : appendedRows.values()) {
-            for (Row row : rows.getRows()) {
-                if (inRange.test(row.key())) {
-                    changes.put(row.key(), new Change(null, row.value()));
-                }
-            }
+            rows.readRows(inRange).forEach(row -> changes.put(row.key(), new Change(null, row.value())));
         }
         updates.forEach((key, update) -> {
             byte[] keyBytes = key.toByteArray();
@@ -73,36 +76,41 @@ final class WriteBuffer implements Database.BatchContent {
         });
     }
 
-    /** Returns the serialized size of the changes, plus a fixed overhead for each. */
+    /** Returns the serialized size of the changes, plus a fixed overhead for each message object. */
     long getByteCount() {
-        return byteCount;
+        return arena.getByteCount() + updateByteCount;
     }
 
-    /** The key of {@code row} has never been written. This raises its mark in {@code marks}. */
-    void appendRow(Row row, HighWaterMarks marks) {
-        ByteString prefix = HighWaterMarks.getPrefix(row.key());
-        byte[] previousMark = marks.raiseMark(prefix, row.key());
+    /** Serializes a row, and raises its mark in {@code marks}. If {@code key} is in a sequence, it has never been written. */
+    void appendRow(byte[] key, MessageLite value, HighWaterMarks marks) {
+        ByteString prefix = HighWaterMarks.getPrefix(key);
+        byte[] previousMark = marks.raiseMark(prefix, key);
         AppendedRows rows = appendedRows.get(prefix);
         if (rows == null) {
-            rows = new AppendedRows(previousMark);
+            rows = new AppendedRows(arena, previousMark);
             appendedRows.put(prefix, rows);
         }
-        rows.addRow(row);
-        byteCount += ROW_OVERHEAD_BYTES + row.getSize();
+        rows.addRow(arena.addRow(key, value));
+    }
+
+    /** Forgets the change of {@code key}, so that it does not hide a row that is appended next. */
+    void removeChange(ByteString key) {
+        Update previous = updates.remove(key);
+        updateByteCount -= previous == null ? 0 : previous.size();
     }
 
     /** Records a write, or a deletion if {@code value} is null. {@code insert} declares that the key is absent. */
     void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
         Update previous = updates.get(key);
         boolean inserted = previous == null ? insert : previous.inserted();
-        byteCount -= previous == null ? 0 : previous.size();
+        updateByteCount -= previous == null ? 0 : previous.size();
         if (value == null && inserted) {
             updates.remove(key);
             return;
         }
         int size = CHANGE_OVERHEAD_BYTES + key.size() + (value == null ? 0 : value.getSerializedSize());
         updates.put(key, new Update(value, inserted, size));
-        byteCount += size;
+        updateByteCount += size;
     }
 
     @Override

@@ -98,6 +98,8 @@ class RocksStoreModelTest {
                 store.delete(key);
             } else if (model.put(index, value) == null && random.nextBoolean()) {
                 store.insert(key, value);
+            } else if (random.nextBoolean()) {
+                store.putFinal(key, value);
             } else {
                 store.put(key, value);
             }

@@ -20,6 +20,11 @@ public interface KeyValueStore extends KeyValueView {
 
     void put(ByteString key, MessageLite value);
 
+    /** As {@link #put}, for a value that is expected to last, so that a store may serialize the row at once. */
+    default void putFinal(ByteString key, MessageLite value) {
+        put(key, value);
+    }
+
     void delete(ByteString key);
 
     /** Returns whether {@link #get} would answer without reading the disk. A {@code get} of the key usually follows. */
