@@ -3,6 +3,7 @@ package io.bwbroker.lab.load;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.lab.topology.Workload;
+import io.bwbroker.node.json.Timestamps;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -92,7 +93,8 @@ public final class FeedGenerator implements Supplier<Call> {
         Instant start = options.weekendCount() > 0 ? drawWeekendKickoff() : options.start();
         String body = "{\"source\":\"" + source + "\",\"destination\":\"" + destination + "\",\"mbps\":"
                 + Math.max(1, Math.round(feed.mbps() * options.bandwidthScale())) + ",\"duration_s\":"
-                + feed.durationS() + (start == null ? "" : ",\"start\":\"" + start + "\"") + "}";
+                + feed.durationS()
+                + (start == null ? "" : ",\"start\":\"" + Timestamps.formatTime(start.getEpochSecond()) + "\"") + "}";
         callCount++;
         return Call.createReservation(
                 Objects.requireNonNull(originsBySite.get(source)), requestIdPrefix + callCount, body);

@@ -2,6 +2,9 @@ package io.bwbroker.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.bwbroker.node.http.transport.DeferredFlush;
+import io.bwbroker.node.http.transport.EmptyFlushFilter;
+import io.bwbroker.node.http.transport.Http2Handlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,15 +12,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
@@ -28,7 +28,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP/2 connection to one node, reopened whenever it closes. Confined to the domain's event loop. */
-final class NodeConnection extends Http2FrameAdapter {
+final class NodeConnection extends Http2EventAdapter {
     private static final AsciiString HTTPS = AsciiString.cached("https");
     private static final AsciiString AUTHORIZATION = AsciiString.cached("authorization");
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("content-type");
@@ -37,7 +37,6 @@ final class NodeConnection extends Http2FrameAdapter {
     private static final AsciiString BROKER_LEADER = AsciiString.cached("broker-leader");
     private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final int WINDOW_BYTES = 16 << 20;
-    private static final int MAX_CONSOLIDATED_FLUSHES = 64;
 
     private final DomainSession session;
     private final AsciiString url;
@@ -50,6 +49,7 @@ final class NodeConnection extends Http2FrameAdapter {
     /** Set from the node's first SETTINGS frame until the connection closes. */
     private @Nullable ChannelHandlerContext context;
 
+    private @Nullable DeferredFlush flush;
     private int nextStreamId;
     private long reconnectNanos = System.nanoTime();
     /** The last read, or the first request after an idle period. */
@@ -71,13 +71,11 @@ final class NodeConnection extends Http2FrameAdapter {
                 newChannel
                         .pipeline()
                         .addLast(sslContext.newHandler(newChannel.alloc(), uri.getHost(), uri.getPort()))
-                        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true))
-                        .addLast(new Http2ConnectionHandlerBuilder()
-                                .server(false)
-                                .frameListener(NodeConnection.this)
-                                .encoderEnforceMaxConcurrentStreams(true)
-                                .gracefulShutdownTimeoutMillis(0)
-                                .build())
+                        .addLast(new EmptyFlushFilter())
+                        .addLast(
+                                Http2Handlers.createBuilder(false, Http2Settings.defaultSettings(), NodeConnection.this)
+                                        .encoderEnforceMaxConcurrentStreams(true)
+                                        .build())
                         .addLast(new CloseOnError(cause -> lastError = cause.toString()));
             }
         });
@@ -106,7 +104,7 @@ final class NodeConnection extends Http2FrameAdapter {
         int streamId = nextStreamId;
         nextStreamId += 2;
         exchanges.put(streamId, exchange);
-        Http2Headers headers = new DefaultHttp2Headers(false)
+        Http2Headers headers = new DefaultHttp2Headers(false, 8)
                 .method(call.kind().method)
                 .scheme(HTTPS)
                 .authority(authority)
@@ -121,7 +119,7 @@ final class NodeConnection extends Http2FrameAdapter {
             ByteBuf body = ByteBufUtil.writeUtf8(open.alloc(), call.body());
             handler.encoder().writeData(open, streamId, body, 0, true, open.newPromise());
         }
-        handler.flush(open);
+        Objects.requireNonNull(flush).schedule();
     }
 
     /** Reconnects, expires exchanges and pings a quiet node. Returns whether the node has just become silent. */
@@ -213,13 +211,9 @@ final class NodeConnection extends Http2FrameAdapter {
     public void onSettingsRead(ChannelHandlerContext readContext, Http2Settings settings) throws Http2Exception {
         if (context == null && readContext.channel() == channel) {
             context = readContext;
+            flush = new DeferredFlush(readContext.channel());
             nextStreamId = 3;
-            var connection = getHandler(readContext).connection();
-            connection
-                    .local()
-                    .flowController()
-                    .incrementWindowSize(
-                            connection.connectionStream(), WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+            Http2Handlers.setConnectionWindow(getHandler(readContext).connection(), WINDOW_BYTES);
         }
         recordRead();
     }

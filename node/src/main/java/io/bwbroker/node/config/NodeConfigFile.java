@@ -4,8 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.json.ConfigException;
+import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.JsonReader;
-import io.bwbroker.node.json.JsonWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -54,7 +54,7 @@ public final class NodeConfigFile {
 
     /** Writes the paths in {@code config} unchanged, relative or absolute. */
     public static void write(Path file, NodeConfig config) throws IOException {
-        Files.writeString(file, JsonWriter.print(true, generator -> writeConfig(generator, config)));
+        Files.writeString(file, Json.print(true, generator -> writeConfig(generator, config)));
     }
 
     private static NodeConfig readConfig(JsonReader root, Path directory) {

@@ -2,6 +2,7 @@ package io.bwbroker.node.http;
 
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.transport.DeferredFlush;
+import io.bwbroker.node.http.transport.EmptyFlushFilter;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Http2Handlers;
 import io.bwbroker.node.http.transport.Response;
@@ -76,7 +77,7 @@ final class LeaderConnection extends Http2EventAdapter {
         this.eventLoop = eventLoop;
         this.silenceTimeoutMs = silenceTimeoutMs;
         Http2Settings settings = new Http2Settings().pushEnabled(false).initialWindowSize(STREAM_WINDOW_BYTES);
-        this.handler = Http2Handlers.createHandler(false, settings, this);
+        this.handler = Http2Handlers.createBuilder(false, settings, this).build();
     }
 
     void connect(Bootstrap bootstrap, SslContext sslContext) {
@@ -88,7 +89,11 @@ final class LeaderConnection extends Http2EventAdapter {
                     protected void initChannel(Channel newChannel) {
                         newChannel
                                 .pipeline()
-                                .addLast(sslContext.newHandler(newChannel.alloc()), handler, new FailureHandler());
+                                .addLast(
+                                        sslContext.newHandler(newChannel.alloc()),
+                                        new EmptyFlushFilter(),
+                                        handler,
+                                        new FailureHandler());
                     }
                 })
                 .connect(InetSocketAddress.createUnresolved(leader.host(), leader.apiPort()))

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.Separators;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 
@@ -53,6 +57,24 @@ public final class Json {
             throw new UncheckedIOException(e);
         }
         return output.toByteArray();
+    }
+
+    /** Returns the document on one line, or else indented and with a final newline. */
+    public static String print(boolean indented, Content document) {
+        StringWriter output = new StringWriter();
+        try (JsonGenerator generator = FACTORY.createGenerator(output)) {
+            if (indented) {
+                generator.setPrettyPrinter(new DefaultPrettyPrinter(Separators.createDefaultInstance()
+                                .withObjectFieldValueSpacing(Separators.Spacing.AFTER)
+                                .withObjectEmptySeparator("")
+                                .withArrayEmptySeparator(""))
+                        .withArrayIndenter(DefaultIndenter.SYSTEM_LINEFEED_INSTANCE));
+            }
+            document.writeTo(generator);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return indented ? output + "\n" : output.toString();
     }
 
     public static <T> void writeObject(JsonGenerator json, T value, FieldWriter<T> writer) throws IOException {

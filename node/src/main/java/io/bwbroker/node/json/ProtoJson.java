@@ -52,12 +52,12 @@ public final class ProtoJson {
 
     /** Returns one line. Unset messages and optional fields are omitted; other default values are printed. */
     public static String print(Message message) {
-        return JsonWriter.print(false, generator -> writeMessage(generator, message));
+        return Json.print(false, generator -> writeMessage(generator, message));
     }
 
     /** As {@link #print}, but indented and with a final newline. */
     public static String printIndented(Message message) {
-        return JsonWriter.print(true, generator -> writeMessage(generator, message));
+        return Json.print(true, generator -> writeMessage(generator, message));
     }
 
     /** As {@link #parse}, for a value inside a larger document. */

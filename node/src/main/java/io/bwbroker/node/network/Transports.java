@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
@@ -44,6 +45,10 @@ public final class Transports {
                 .next();
     }
 
+    public static Class<? extends SocketChannel> getSocketChannelClass() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
     /** The caller adds the child handler and binds. */
     public static ServerBootstrap createServerBootstrap(EventLoop eventLoop) {
         return new ServerBootstrap()
@@ -63,7 +68,7 @@ public final class Transports {
         // SO_REUSEADDR lets a node listen on a port that an outgoing connection happens to use as its ephemeral port.
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
-                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(getSocketChannelClass())
                 .resolver(new BlockingResolverGroup(InetAddress::getAllByName))
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.TCP_NODELAY, true)

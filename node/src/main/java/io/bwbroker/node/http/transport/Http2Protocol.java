@@ -44,8 +44,12 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
                 .maxConcurrentStreams(ApiLimits.MAX_STREAM_COUNT)
                 .maxHeaderListSize(ApiLimits.MAX_HEADER_BYTES)
                 .initialWindowSize(2 * ApiLimits.MAX_BODY_BYTES);
-        handler = Http2Handlers.createHandler(true, settings, this);
-        context = connection.getChannel().pipeline().addLast(handler).context(handler);
+        handler = Http2Handlers.createBuilder(true, settings, this).build();
+        context = connection
+                .getChannel()
+                .pipeline()
+                .addLast(new EmptyFlushFilter(), handler)
+                .context(handler);
     }
 
     @Override
