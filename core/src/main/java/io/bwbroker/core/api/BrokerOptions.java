@@ -8,7 +8,8 @@ import java.util.Properties;
  *
  * @param earlyCrankback whether a refusing domain sends {@code BLOCKED} before its refusal is committed, which saves a
  *     replication round for each route that is refused
- * @param shedThreshold the number of undecided requests above which an origin sheds new ones, once the oldest is slow
+ * @param shedThreshold the largest window of an origin: the number of undecided requests toward one destination domain
+ *     above which new ones always wait in the queue
  * @param maxLiveReservations the number of holds and allocations in the calendars above which the domain refuses
  * @param horizonIntervalMs the interval at which the leader logs the verified time and prunes the calendars
  */

@@ -42,11 +42,14 @@ final class AlternativeSearch {
         }
     }
 
+    /** The number of quotes that one search has in progress at once. */
+    static final int PARALLEL_QUOTE_COUNT = Dimension.values().length;
+
     private final Coordinator coordinator;
     private final Reservation refused;
     private final Call<Reservation> call;
     private final Alternatives.Builder alternatives = Alternatives.newBuilder();
-    private int openDimensionCount = Dimension.values().length;
+    private int openDimensionCount = PARALLEL_QUOTE_COUNT;
 
     private AlternativeSearch(Coordinator coordinator, Reservation refused, Call<Reservation> call) {
         this.coordinator = coordinator;
@@ -86,7 +89,10 @@ final class AlternativeSearch {
         }
         try {
             Quote quote = new Quote(
-                    coordinator, variant, new RequestResolver(coordinator.getContext()).createRouteSearch(variant));
+                    coordinator,
+                    variant,
+                    new RequestResolver(coordinator.getContext()).createRouteSearch(variant),
+                    previous.permit);
             quote.addListener(call, result -> onResult(dimension, quote, result));
             coordinator.startNegotiation(quote);
         } catch (InvalidInputException e) {

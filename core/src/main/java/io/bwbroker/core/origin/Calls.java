@@ -22,6 +22,8 @@ public final class Calls {
         private final Consumer<Reply<T>> callback;
         private final long startMs = context.getNowMs();
         private @Nullable Runnable timeoutAction;
+        private AdmissionQueue.@Nullable Waiter waiter;
+        private AdmissionQueue.@Nullable Permit permit;
 
         private Call(Consumer<Reply<T>> callback) {
             this.callback = callback;
@@ -29,6 +31,10 @@ public final class Calls {
 
         public void complete(Reply<T> reply) {
             if (openCalls.remove(this)) {
+                leaveQueue();
+                if (permit != null) {
+                    permit.release();
+                }
                 callback.accept(reply);
             }
         }
@@ -64,9 +70,41 @@ public final class Calls {
             return openCalls.contains(this);
         }
 
+        long getAgeMs() {
+            return context.getNowMs() - startMs;
+        }
+
+        void setWaiter(AdmissionQueue.Waiter newWaiter) {
+            waiter = newWaiter;
+        }
+
+        /** Ends the wait in the queue. The answer releases {@code newPermit}, unless it has been taken. */
+        void attachPermit(AdmissionQueue.Permit newPermit) {
+            leaveQueue();
+            permit = newPermit;
+            if (!isOpen()) {
+                newPermit.release();
+            }
+        }
+
+        AdmissionQueue.@Nullable Permit takePermit() {
+            AdmissionQueue.Permit taken = permit;
+            permit = null;
+            return taken == null || taken.isReleased() ? null : taken;
+        }
+
+        private void leaveQueue() {
+            if (waiter != null) {
+                waiter.remove();
+                waiter = null;
+            }
+        }
+
         private void checkTimeout(long nowMs) {
             Runnable action = timeoutAction;
-            if (action == null || nowMs - startMs >= TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
+            if (waiter != null) {
+                fail(Reply.Kind.OVERLOADED, AdmissionQueue.OVERLOAD_DETAIL);
+            } else if (action == null || nowMs - startMs >= TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
                 fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
             } else {
                 timeoutAction = () -> {};

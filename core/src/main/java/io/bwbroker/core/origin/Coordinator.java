@@ -12,7 +12,6 @@ import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.PendingEntry;
-import io.bwbroker.core.state.RecentLatency;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
 public final class Coordinator implements OriginListener {
-    private static final long MIN_RESEND_INTERVAL_MS = 300;
     private static final long FULL_LINK_MEMORY_MS = 5000;
     private static final long SEQUENCE_EPOCH_MS =
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
@@ -43,11 +41,14 @@ public final class Coordinator implements OriginListener {
     private final LeaderContext context;
     private final Participant participant;
     private final Relations relations;
+    private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
+    /** Oldest first. */
     private final Map<ByteString, Operation> operationsByReservation = new LinkedHashMap<>();
+
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
-    private final RecentLatency holdLatency = new RecentLatency();
-    private final LoadShedder shedder;
+    private final ResendInterval resendInterval = new ResendInterval();
+    private final AdmissionControl admission;
     /** When each link was last reported full. It only breaks ties between equal routes. */
     private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
 
@@ -58,9 +59,10 @@ public final class Coordinator implements OriginListener {
         // A rollback makes a domain repeat its terms, but not its time.
         this.attemptCount = Math.max(0, context.getTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
         this.context = context;
-        this.shedder = new LoadShedder(context.options().shedThreshold(), holdLatency);
+        this.admission = new AdmissionControl(context);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
         this.participant = new Participant(context, this, filter);
+        this.localRoute = new Route(List.of(context.domainId()), List.of());
         this.relations = new Relations(context);
         context.scheduler().enqueue(new RelationMigration(context)::start);
     }
@@ -101,17 +103,24 @@ public final class Coordinator implements OriginListener {
         return relations;
     }
 
-    LoadShedder getShedder() {
-        return shedder;
+    /** Returns the route that does not leave this domain. */
+    Route getLocalRoute() {
+        return localRoute;
     }
 
-    /** A session delivers every signal, and a new one has them repeated at once, so this timer is the last resort. */
+    AdmissionControl getAdmission() {
+        return admission;
+    }
+
+    void recordRoundTrip(long roundTripMs) {
+        resendInterval.recordRoundTrip(roundTripMs, context.getNowMs());
+    }
+
     long getResendIntervalMs(long startMs, long nowMs) {
-        return holdLatency.getRetransmissionIntervalMs(MIN_RESEND_INTERVAL_MS, nowMs - startMs, nowMs);
+        return resendInterval.getIntervalMs(nowMs - startMs, nowMs);
     }
 
     void startNegotiation(Negotiation negotiation) {
-        shedder.add(negotiation);
         addOperation(negotiation);
         negotiation.start();
     }
@@ -166,7 +175,7 @@ public final class Coordinator implements OriginListener {
         if (!recent) {
             context.log().append(LogRecord.newBuilder().setReservation(restarted));
         }
-        Setup setup = new Setup(this, key, restarted, search);
+        Setup setup = new Setup(this, key, restarted, search, admission.admitRecordedSetups(restarted, 1));
         if (predecessor != null) {
             predecessor.moveListenersTo(setup);
         }
@@ -199,9 +208,6 @@ public final class Coordinator implements OriginListener {
 
     void removeOperation(Operation operation) {
         operationsByReservation.remove(operation.reservationKey);
-        if (operation instanceof Negotiation negotiation) {
-            shedder.remove(negotiation);
-        }
     }
 
     /** Returns the key of an operation that is no reservation's. No reservation key starts with a digit. */
@@ -237,6 +243,9 @@ public final class Coordinator implements OriginListener {
     }
 
     boolean avoidsFullLinks(Route route) {
+        if (fullLinkTimesMs.isEmpty()) {
+            return true;
+        }
         for (String linkId : route.links()) {
             Long timeMs = fullLinkTimesMs.get(linkId);
             if (timeMs != null && context.getNowMs() - timeMs < FULL_LINK_MEMORY_MS) {
@@ -247,6 +256,7 @@ public final class Coordinator implements OriginListener {
     }
 
     void addOperation(Operation operation) {
+        operation.addedMs = context.getNowMs();
         operationsByReservation.put(operation.reservationKey, operation);
         progressCheck.ensureScheduled();
     }
@@ -319,12 +329,16 @@ public final class Coordinator implements OriginListener {
                 members.add(open);
             }
         }
-        new GroupSetup(this, members).start();
+        new GroupSetup(this, members, admission.admitRecordedSetups(member, members.size())).start();
     }
 
     private boolean checkProgress() {
         long nowMs = context.getNowMs();
-        for (Operation operation : List.copyOf(operationsByReservation.values())) {
+        // No timeout is shorter than the resend interval, so the many operations that finish in time are never visited.
+        List<Operation> overdue = operationsByReservation.values().stream()
+                .takeWhile(operation -> nowMs - operation.addedMs >= ResendInterval.MIN_MS)
+                .toList();
+        for (Operation operation : overdue) {
             // The refusal of one member ends its whole group.
             if (findOperation(operation.reservationKey) == operation) {
                 operation.checkProgress(nowMs);

@@ -100,8 +100,12 @@ public final class CustomerHandler {
         loadReferenced(customer, normalized, call, () -> {
             Reservation reservation = resolver.resolve(customer, QUOTE_REQUEST_ID, normalized);
             RouteSearch search = resolver.createRouteSearch(reservation);
-            if (!shedIfOverloaded(call)) {
-                Quote quote = new Quote(coordinator, reservation, search);
+            int weight = normalized.getAlternatives() ? AlternativeSearch.PARALLEL_QUOTE_COUNT : 1;
+            AdmissionQueue.Permit permit = coordinator
+                    .getAdmission()
+                    .admitQuotes(call, reservation, weight, () -> quote(customer, request, call));
+            if (permit != null) {
+                Quote quote = new Quote(coordinator, reservation, search, permit);
                 if (normalized.getAlternatives()) {
                     quote.addListener(
                             call, result -> AlternativeSearch.answerWithAlternatives(coordinator, quote, result, call));
@@ -123,14 +127,17 @@ public final class CustomerHandler {
     }
 
     private void startSetup(ByteString key, Reservation reservation, Call<Reservation> call) {
-        if (awaitOtherChange(
-                reservation,
-                call,
-                () -> reserve(reservation.getCustomer(), reservation.getRequestId(), reservation.getRequest(), call))) {
+        String customer = reservation.getCustomer();
+        String requestId = reservation.getRequestId();
+        ReservationRequest request = reservation.getRequest();
+        Runnable retry = () -> reserve(customer, requestId, request, call);
+        if (awaitOtherChange(reservation, call, retry)) {
             return;
         }
-        Setup setup = new Setup(coordinator, key, reservation, resolver.createRouteSearch(reservation));
-        if (!shedIfOverloaded(call)) {
+        RouteSearch search = resolver.createRouteSearch(reservation);
+        AdmissionQueue.Permit permit = coordinator.getAdmission().admitSetups(call, reservation, 1, retry);
+        if (permit != null) {
+            Setup setup = new Setup(coordinator, key, reservation, search, permit);
             context.log().append(LogRecord.newBuilder().setReservation(reservation));
             setup.addCall(call);
             coordinator.startNegotiation(setup);
@@ -152,14 +159,6 @@ public final class CustomerHandler {
     private @Nullable Operation findUndecidedChange(ByteString key) {
         ByteString changeKey = context.state().findUndecidedChange(key);
         return changeKey == null ? null : coordinator.findOperation(changeKey);
-    }
-
-    boolean shedIfOverloaded(Call<?> call) {
-        boolean overloaded = coordinator.getShedder().shedsRequest(context.getNowMs());
-        if (overloaded) {
-            call.fail(Reply.Kind.OVERLOADED, "the origin has too many requests in progress");
-        }
-        return overloaded;
     }
 
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */

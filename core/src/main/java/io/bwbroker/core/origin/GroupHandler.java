@@ -43,14 +43,18 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
                 .setGroupId(groupId)
                 .addAllRequestIds(requests.keySet())
                 .build();
+        call.onTimeout(() -> answerPending(group, call));
+        loadAndStart(group, normalized, call);
+    }
+
+    private void loadAndStart(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
         List<ByteString> keys = new ArrayList<>(listMemberKeys(group));
         keys.add(createKey(group));
-        normalized.values().stream()
+        requests.values().stream()
                 .map(RequestSyntax::findReferencedId)
                 .filter(Objects::nonNull)
-                .forEach(requestId -> keys.add(StoreKeys.createReservationKey(customer, requestId)));
-        call.onTimeout(() -> answerPending(group, call));
-        loadKeys(keys.iterator(), call, () -> startOrJoin(group, normalized, call));
+                .forEach(requestId -> keys.add(StoreKeys.createReservationKey(group.getCustomer(), requestId)));
+        loadKeys(keys.iterator(), call, () -> startOrJoin(group, requests, call));
     }
 
     public void getGroup(String customer, String groupId, Call<GroupStatus> call) {
@@ -114,13 +118,16 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
             }
             runForMember(member.getRequestId(), () -> checkMember(member, members, changedIds));
         }
-        if (!customers.shedIfOverloaded(call)) {
+        AdmissionQueue.Permit permit = coordinator
+                .getAdmission()
+                .admitSetups(call, members.getFirst(), members.size(), () -> loadAndStart(group, requests, call));
+        if (permit != null) {
             context.log().appendAtomically(() -> {
                 context.log().append(LogRecord.newBuilder().setGroup(group));
                 members.forEach(
                         member -> context.log().append(LogRecord.newBuilder().setReservation(member)));
             });
-            new GroupSetup(coordinator, members).start();
+            new GroupSetup(coordinator, members, permit).start();
             answerAfter(group, this::findPendingOperation, call);
         }
     }

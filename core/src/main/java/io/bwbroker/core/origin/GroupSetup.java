@@ -87,7 +87,8 @@ final class GroupSetup {
                     GroupSetup.this.coordinator,
                     GroupSetup.this.coordinator.createTemporaryKey(),
                     member.reservation,
-                    search);
+                    search,
+                    GroupSetup.this.permit);
             this.member = member;
             this.attemptContext = member.sequential
                     ? AttemptContext.newBuilder().setSiblings(listSiblings()).build()
@@ -145,6 +146,7 @@ final class GroupSetup {
 
     private final Coordinator coordinator;
     private final LeaderContext context;
+    private final AdmissionQueue.Permit permit;
     /** In the order in which they are held. */
     private final List<Member> members = new ArrayList<>();
 
@@ -154,8 +156,9 @@ final class GroupSetup {
     private int reorderCount;
 
     /** {@code reservations} are undecided and have no hold. A backup follows its primary, if that is among them. */
-    GroupSetup(Coordinator coordinator, List<Reservation> reservations) {
+    GroupSetup(Coordinator coordinator, List<Reservation> reservations, AdmissionQueue.Permit permit) {
         this.coordinator = coordinator;
+        this.permit = permit;
         this.context = coordinator.getContext();
         this.startMs = context.getNowMs();
         long arrivalMs = coordinator.takeGroupArrivalMs();
@@ -322,6 +325,7 @@ final class GroupSetup {
                     Vote vote = Objects.requireNonNull(member.vote);
                     coordinator.decide(member, vote.local, vote.offers, vote.accepted);
                 }));
+        context.log().afterAppendedRecords(permit::release);
     }
 
     private void refuseByOrigin(Member member, Refusal.Reason reason, String detail) {
@@ -348,5 +352,6 @@ final class GroupSetup {
                             .appendRefusal(outcome, member != cause || byOrigin)
                             .afterCommit(() -> member.notifyListeners(outcome));
                 }));
+        context.log().afterAppendedRecords(permit::release);
     }
 }

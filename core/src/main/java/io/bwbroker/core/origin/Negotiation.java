@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Negotiation extends Operation {
 
+    /** From the end of the wait in the {@link AdmissionQueue}. */
     private static final long DEADLINE_MS = 4000;
-    private static final long MAX_EXTENSION_MS = 8000;
-    private static final long UNREACHABLE_RETRY_MS = 100;
+
+    private static final long MIN_UNREACHABLE_RETRY_MS = 100;
     /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
     private static final int MAX_UNQUOTED_REFUSALS = 8;
 
@@ -38,6 +39,7 @@ abstract class Negotiation extends Operation {
     final Coordinator coordinator;
     final LeaderContext context;
     final Reservation reservation;
+    final AdmissionQueue.Permit permit;
     private final RouteSearch search;
     private final long startMs;
     private final List<Refusal> earlierRefusals = new ArrayList<>();
@@ -49,6 +51,7 @@ abstract class Negotiation extends Operation {
     private @Nullable Refusal unreachable;
 
     private @Nullable LocalAttempt quoteAttempt;
+    private long quoteStartMs;
     private long quoteSendMs;
     private boolean quotesFirst;
 
@@ -64,14 +67,20 @@ abstract class Negotiation extends Operation {
     private @Nullable Segment replacedSegment;
     private int timerGeneration;
 
-    Negotiation(Coordinator coordinator, ByteString reservationKey, Reservation reservation, RouteSearch search) {
+    Negotiation(
+            Coordinator coordinator,
+            ByteString reservationKey,
+            Reservation reservation,
+            RouteSearch search,
+            AdmissionQueue.Permit permit) {
         super(reservationKey);
         this.coordinator = coordinator;
         this.context = coordinator.getContext();
         this.reservation = reservation;
         this.search = search;
+        this.permit = permit;
         this.startMs = context.getNowMs();
-        this.route = new Route(List.of(context.domainId()), List.of());
+        this.route = coordinator.getLocalRoute();
     }
 
     /** Sends the first signal along the current route. */
@@ -137,11 +146,11 @@ abstract class Negotiation extends Operation {
 
     @Override
     final void checkProgress(long nowMs) {
-        // Under overload the answer is on its way, and a refusal would waste the work that is queued for it.
-        long extensionMs = coordinator.getShedder().isAnsweringSlowly(nowMs) ? MAX_EXTENSION_MS : 0;
-        long deadlineMs = DEADLINE_MS + extensionMs;
         long ageMs = nowMs - startMs;
-        if (ageMs >= deadlineMs) {
+        if (permit.isReleased()) {
+            // Only a quote loses its permit early: its call has been answered.
+            cancel();
+        } else if (ageMs >= DEADLINE_MS) {
             refuse(
                     unreachable != null
                             ? unreachable
@@ -150,7 +159,7 @@ abstract class Negotiation extends Operation {
                                     "no route was settled within " + ageMs + " ms, after " + search.getRefusalCount()
                                             + " refusals"),
                     true);
-        } else if (pendingPrimary != null && ageMs >= deadlineMs / 2) {
+        } else if (pendingPrimary != null && ageMs >= DEADLINE_MS / 2) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
             reroute();
@@ -163,6 +172,10 @@ abstract class Negotiation extends Operation {
 
     @Override
     final void onSignal(Signal signal) {
+        permit.recordSignal();
+        if (signal.getType() == Signal.Type.OVERLOADED) {
+            permit.recordOverload();
+        }
         if (quoteAttempt == null) {
             onAttemptSignal(signal);
             return;
@@ -179,6 +192,7 @@ abstract class Negotiation extends Operation {
     final void sendQuote() {
         if (quoteAttempt == null) {
             quoteAttempt = createAttempt();
+            quoteStartMs = context.getNowMs();
         }
         quoteSendMs = context.getNowMs();
         coordinator.getParticipant().sendFromOrigin(quoteAttempt, Signal.Type.QUOTE);
@@ -226,14 +240,25 @@ abstract class Negotiation extends Operation {
 
     final void onUnreachable(Refusal refusal) {
         unreachable = refusal;
-        coordinator.getShedder().markBlocked(this);
         if (lastRoute) {
             abandonRoute();
-            setTimer(UNREACHABLE_RETRY_MS, () -> tryRoute(true));
+            setTimer(getUnreachableRetryMs(), () -> tryRoute(true));
         } else {
             search.addUnreachableBorder(route, refusal.getDomain());
             reroute();
         }
+    }
+
+    /** Reports that the current route has answered a signal that was sent at these two times. */
+    final void recordRoundTrip(long firstSendMs, long lastSendMs) {
+        long nowMs = context.getNowMs();
+        permit.recordRoundTrip(route, nowMs - firstSendMs);
+        // Counting from the first send would lengthen the interval with every lost signal.
+        coordinator.recordRoundTrip(nowMs - lastSendMs);
+    }
+
+    final void recordQuoteRoundTrip() {
+        recordRoundTrip(quoteStartMs, quoteSendMs);
     }
 
     final void markReachable() {
@@ -336,6 +361,11 @@ abstract class Negotiation extends Operation {
         }
     }
 
+    /** All requests toward one destination together retry at most once a millisecond. */
+    private long getUnreachableRetryMs() {
+        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, DEADLINE_MS / 4);
+    }
+
     private void reroute() {
         abandonRoute();
         followSelection(selectRoute(), false);
@@ -371,7 +401,7 @@ abstract class Negotiation extends Operation {
                         true);
             // Without a new refusal, only a change of the directory exhausts the routes.
             case RouteSearch.Unreachable _, RouteSearch.Exhausted _ ->
-                setTimer(UNREACHABLE_RETRY_MS, this::retryUnreachableRoutes);
+                setTimer(getUnreachableRetryMs(), this::retryUnreachableRoutes);
         }
     }
 

@@ -17,6 +17,9 @@ abstract class Operation {
     }
 
     final ByteString reservationKey;
+    /** When the coordinator took this operation. */
+    long addedMs;
+
     private final List<Waiter> waiters = new ArrayList<>(1);
 
     Operation(ByteString reservationKey) {
@@ -36,7 +39,9 @@ abstract class Operation {
 
     /** Runs {@code listener} when the operation ends, unless {@code call} has been answered. */
     final void addListener(Calls.Call<?> call, Consumer<Reservation> listener) {
-        waiters.removeIf(waiter -> !waiter.isWaiting());
+        if (!waiters.isEmpty()) {
+            waiters.removeIf(waiter -> !waiter.isWaiting());
+        }
         waiters.add(new Waiter(call, listener));
     }
 

@@ -18,8 +18,8 @@ final class Quote extends Negotiation {
 
     private final List<Alternatives> linkAlternatives = new ArrayList<>();
 
-    Quote(Coordinator coordinator, Reservation reservation, RouteSearch search) {
-        super(coordinator, coordinator.createTemporaryKey(), reservation, search);
+    Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, AdmissionQueue.Permit permit) {
+        super(coordinator, coordinator.createTemporaryKey(), reservation, search, permit);
     }
 
     /** Returns the alternatives of each link that has refused, if the request asks for them. */
@@ -46,6 +46,7 @@ final class Quote extends Negotiation {
 
     @Override
     void onRouteAvailable(List<Offer> offers) {
+        recordQuoteRoundTrip();
         Reservation.Builder quote = createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED);
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));

@@ -27,12 +27,20 @@ class Setup extends Negotiation {
 
     private @Nullable LocalAttempt probeAttempt;
     private long holdStartMs;
+    /** Whether the hold has waited for other holds, so that its round trip says nothing about load. */
+    private boolean holdQueued;
+
     private long lastSendMs;
     private long backoffEndMs;
     private int contentionCount;
 
-    Setup(Coordinator coordinator, ByteString reservationKey, Reservation reservation, RouteSearch search) {
-        super(coordinator, reservationKey, reservation, search);
+    Setup(
+            Coordinator coordinator,
+            ByteString reservationKey,
+            Reservation reservation,
+            RouteSearch search,
+            AdmissionQueue.Permit permit) {
+        super(coordinator, reservationKey, reservation, search, permit);
     }
 
     @Override
@@ -96,6 +104,7 @@ class Setup extends Negotiation {
                 setTimer(backoffEndMs - context.getNowMs(), this::startHold);
             }
             case QUEUED -> {
+                holdQueued = true;
                 if (probeAttempt == null) {
                     sendProbe();
                 }
@@ -109,16 +118,26 @@ class Setup extends Negotiation {
         coordinator.removeOperation(this);
         // Rule 7: the refusal is committed before the client sees it.
         coordinator.appendRefusal(refused, byOrigin).afterCommit(() -> notifyListeners(refused));
+        // Storing the refusal is part of the work that counts against the customer's share.
+        context.log().afterAppendedRecords(permit::release);
     }
 
     /** Takes over the hold of {@code local}, for which every domain has voted. */
     void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
         coordinator.decide(this, local, offers, accepted);
+        if (local.isLast()) {
+            // No neighbour has delayed this setup, so only the origin's own log can push back.
+            context.log().afterAppendedRecords(permit::release);
+        } else {
+            permit.release();
+        }
     }
 
     private void onHeld(Signal answer) {
         LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
-        coordinator.getShedder().recordAnswer(holdStartMs, context.getNowMs());
+        if (!holdQueued) {
+            recordRoundTrip(holdStartMs, lastSendMs);
+        }
         if (checkPrice(answer, true)) {
             cancelTimer();
             forgetProbe();
@@ -157,7 +176,7 @@ class Setup extends Negotiation {
     private void startHold() {
         forgetProbe();
         holdStartMs = context.getNowMs();
-        coordinator.getShedder().markUnblocked(this, holdStartMs);
+        holdQueued = false;
         holdAttempt = createAttempt();
         send(holdAttempt, Signal.Type.HOLD);
     }

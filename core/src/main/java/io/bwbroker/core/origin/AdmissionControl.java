@@ -1,0 +1,82 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Reservation;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a request may start at its origin, before anything is recorded or held. See docs/overload.md. */
+final class AdmissionControl {
+    /** An origin with fewer active requests causes no overload, so it ignores its windows. */
+    private static final int MIN_CONCURRENCY = 8;
+    /** Quotes have this fraction of the largest window of setups. */
+    private static final int QUOTE_WINDOW_DIVISOR = 4;
+
+    private final LeaderContext context;
+    private final Map<String, AdmissionQueue> setupQueuesByDestination = new HashMap<>();
+    private final Map<String, AdmissionQueue> quoteQueuesByDestination = new HashMap<>();
+    private int activeCount;
+
+    AdmissionControl(LeaderContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Returns a permit for {@code weight} setups, which the caller releases. Otherwise it returns null, and either sheds
+     * {@code call} or runs {@code retry} when its turn has come. A second call of this method then returns the permit.
+     */
+    AdmissionQueue.@Nullable Permit admitSetups(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+        AdmissionQueue.Permit permit = call.takePermit();
+        return permit != null
+                ? permit
+                : getSetupQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
+    }
+
+    /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
+    AdmissionQueue.@Nullable Permit admitQuotes(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+        AdmissionQueue.Permit permit = call.takePermit();
+        if (permit == null) {
+            permit = getQuoteQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
+        }
+        if (permit != null) {
+            call.attachPermit(permit);
+        }
+        return permit;
+    }
+
+    /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
+    AdmissionQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
+        return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
+    }
+
+    void addActiveCount(int change) {
+        activeCount += change;
+    }
+
+    boolean isBelowMinConcurrency() {
+        return activeCount < MIN_CONCURRENCY;
+    }
+
+    private AdmissionQueue getSetupQueue(String destination) {
+        AdmissionQueue queue = setupQueuesByDestination.get(destination);
+        if (queue == null) {
+            queue = new AdmissionQueue(context, this, context.options().shedThreshold(), null);
+            setupQueuesByDestination.put(destination, queue);
+        }
+        return queue;
+    }
+
+    private AdmissionQueue getQuoteQueue(String destination) {
+        int maxWindowSize = Math.ceilDiv(context.options().shedThreshold(), QUOTE_WINDOW_DIVISOR);
+        return quoteQueuesByDestination.computeIfAbsent(
+                destination, _ -> new AdmissionQueue(context, this, maxWindowSize, getSetupQueue(destination)));
+    }
+
+    /** The site of a recorded request may have left the directory. */
+    private String findDestination(Reservation reservation) {
+        String domain = context.getConfig().getTopology().findSiteDomain(reservation.getDestination());
+        return domain == null ? context.domainId() : domain;
+    }
+}

@@ -1,0 +1,70 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.model.routing.Route;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The number of requests that may be in progress toward one destination. It holds their mean round trip at a target, so
+ * that the queue stands at the origin, where it costs nothing, and not in the domains of the path. See docs/overload.md.
+ */
+final class CongestionWindow {
+    /** The target round trip is twice the route's base round trip plus this. */
+    private static final long TARGET_DELAY_MS = 50;
+    /** A longer round trip is queueing or a cold start rather than distance. */
+    private static final long MAX_BASE_ROUND_TRIP_MS = 250;
+    /** The base round trip rises by 1 ms in this time, so that it follows a route that has become slower. */
+    private static final long BASE_DRIFT_PERIOD_MS = 500;
+
+    private static final int MAX_ROUTE_COUNT = 256;
+
+    private record Sample(long roundTripMs, long timeMs) {}
+
+    private final int maxSize;
+    private final Map<List<String>, Sample> baseSamplesByRoute = new HashMap<>();
+    private double size;
+    private long targetMs = TARGET_DELAY_MS;
+
+    CongestionWindow(int maxSize) {
+        this.maxSize = maxSize;
+        this.size = maxSize;
+    }
+
+    double getSize() {
+        return size;
+    }
+
+    /** Returns the target round trip of the route that answered last. */
+    long getTargetMs() {
+        return targetMs;
+    }
+
+    /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
+    void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
+        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + TARGET_DELAY_MS;
+        resize(1 - (double) roundTripMs / targetMs, activeCount);
+    }
+
+    /** Records that a domain has answered {@code OVERLOADED}. */
+    void recordOverload(int activeCount) {
+        resize(-1, activeCount);
+    }
+
+    private void resize(double change, int activeCount) {
+        // Shrinking the unused part of the window would have no effect.
+        size = Math.clamp((change < 0 ? Math.min(size, activeCount) : size) + change, 1, maxSize);
+    }
+
+    private long updateBaseMs(Route route, long roundTripMs, long nowMs) {
+        Sample base = baseSamplesByRoute.get(route.domains());
+        long baseMs = base == null ? Long.MAX_VALUE : base.roundTripMs + (nowMs - base.timeMs) / BASE_DRIFT_PERIOD_MS;
+        if (roundTripMs < baseMs) {
+            if (baseSamplesByRoute.size() == MAX_ROUTE_COUNT) {
+                baseSamplesByRoute.clear();
+            }
+            baseSamplesByRoute.put(route.domains(), new Sample(roundTripMs, nowMs));
+        }
+        return Math.min(Math.min(baseMs, roundTripMs), MAX_BASE_ROUND_TRIP_MS);
+    }
+}
