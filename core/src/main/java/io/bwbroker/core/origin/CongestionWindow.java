@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class CongestionWindow {
     /** The target round trip is twice the route's base round trip plus this. */
-    private static final long TARGET_DELAY_MS = 50;
+    private static final long TARGET_DELAY_MS = 75;
     /** A longer round trip is queueing or a cold start rather than distance. */
     private static final long MAX_BASE_ROUND_TRIP_MS = 250;
     /** The base round trip rises by 1 ms in this time, so that it follows a route that has become slower. */

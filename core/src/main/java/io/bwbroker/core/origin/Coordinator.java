@@ -329,7 +329,7 @@ public final class Coordinator implements OriginListener {
                 members.add(open);
             }
         }
-        new GroupSetup(this, members, admission.admitRecordedSetups(member, members.size())).start();
+        new GroupSetup(this, members, admission.admitRecordedSetups(member, members.size())).start(0);
     }
 
     private boolean checkProgress() {

@@ -127,7 +127,7 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
                 members.forEach(
                         member -> context.log().append(LogRecord.newBuilder().setReservation(member)));
             });
-            new GroupSetup(coordinator, members, permit).start();
+            new GroupSetup(coordinator, members, permit).start(call.getAgeMs());
             answerAfter(group, this::findPendingOperation, call);
         }
     }

@@ -70,7 +70,7 @@ final class GroupSetup {
 
         @Override
         void checkProgress(long nowMs) {
-            if (vote == null && nowMs - startMs >= BASE_DEADLINE_MS + DEADLINE_MS_PER_MEMBER * members.size()) {
+            if (vote == null && nowMs - startMs >= deadlineMs) {
                 refuseByOrigin(
                         this, Refusal.Reason.TIMEOUT, "the group was not held within " + (nowMs - startMs) + " ms");
             }
@@ -151,6 +151,7 @@ final class GroupSetup {
     private final List<Member> members = new ArrayList<>();
 
     private final long startMs;
+    private long deadlineMs;
     private long roundStartMs;
     private int roundCount;
     private int reorderCount;
@@ -190,7 +191,10 @@ final class GroupSetup {
                         || member.getRequest().getReplaces().equals(primaryId));
     }
 
-    void start() {
+    /** The {@code queuedMs} before it shorten the group's deadline, but to no less than that of a single setup. */
+    void start(long queuedMs) {
+        deadlineMs = Math.max(Negotiation.DEADLINE_MS, BASE_DEADLINE_MS - queuedMs)
+                + DEADLINE_MS_PER_MEMBER * members.size();
         members.forEach(coordinator::addOperation);
         startRound();
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Negotiation extends Operation {
 
     /** From the end of the wait in the {@link AdmissionQueue}. */
-    private static final long DEADLINE_MS = 4000;
+    static final long DEADLINE_MS = 4000;
 
     private static final long MIN_UNREACHABLE_RETRY_MS = 100;
     /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
