@@ -22,8 +22,8 @@ public final class Calls {
         private final Consumer<Reply<T>> callback;
         private final long startMs = context.getNowMs();
         private @Nullable Runnable timeoutAction;
-        private AdmissionQueue.@Nullable Waiter waiter;
-        private AdmissionQueue.@Nullable Permit permit;
+        private RequestQueue.@Nullable Waiter waiter;
+        private RequestQueue.@Nullable Permit permit;
 
         private Call(Consumer<Reply<T>> callback) {
             this.callback = callback;
@@ -74,12 +74,12 @@ public final class Calls {
             return context.getNowMs() - startMs;
         }
 
-        void setWaiter(AdmissionQueue.Waiter newWaiter) {
+        void setWaiter(RequestQueue.Waiter newWaiter) {
             waiter = newWaiter;
         }
 
         /** Ends the wait in the queue. The answer releases {@code newPermit}, unless it has been taken. */
-        void attachPermit(AdmissionQueue.Permit newPermit) {
+        void attachPermit(RequestQueue.Permit newPermit) {
             leaveQueue();
             permit = newPermit;
             if (!isOpen()) {
@@ -87,8 +87,8 @@ public final class Calls {
             }
         }
 
-        AdmissionQueue.@Nullable Permit takePermit() {
-            AdmissionQueue.Permit taken = permit;
+        RequestQueue.@Nullable Permit takePermit() {
+            RequestQueue.Permit taken = permit;
             permit = null;
             return taken == null || taken.isReleased() ? null : taken;
         }
@@ -103,7 +103,7 @@ public final class Calls {
         private void checkTimeout(long nowMs) {
             Runnable action = timeoutAction;
             if (waiter != null) {
-                fail(Reply.Kind.OVERLOADED, AdmissionQueue.OVERLOAD_DETAIL);
+                fail(Reply.Kind.OVERLOADED, RequestQueue.OVERLOAD_DETAIL);
             } else if (action == null || nowMs - startMs >= TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
                 fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
             } else {

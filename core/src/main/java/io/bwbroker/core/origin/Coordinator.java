@@ -48,7 +48,7 @@ public final class Coordinator implements OriginListener {
 
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
     private final ResendInterval resendInterval = new ResendInterval();
-    private final AdmissionControl admission;
+    private final FlowControl flowControl;
     /** When each link was last reported full. It only breaks ties between equal routes. */
     private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
 
@@ -59,7 +59,7 @@ public final class Coordinator implements OriginListener {
         // A rollback makes a domain repeat its terms, but not its time.
         this.attemptCount = Math.max(0, context.getTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
         this.context = context;
-        this.admission = new AdmissionControl(context);
+        this.flowControl = new FlowControl(context);
         this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
         this.participant = new Participant(context, this, filter);
         this.localRoute = new Route(List.of(context.domainId()), List.of());
@@ -108,8 +108,8 @@ public final class Coordinator implements OriginListener {
         return localRoute;
     }
 
-    AdmissionControl getAdmission() {
-        return admission;
+    FlowControl getFlowControl() {
+        return flowControl;
     }
 
     void recordRoundTrip(long roundTripMs) {
@@ -175,7 +175,7 @@ public final class Coordinator implements OriginListener {
         if (!recent) {
             context.log().append(LogRecord.newBuilder().setReservation(restarted));
         }
-        Setup setup = new Setup(this, key, restarted, search, admission.admitRecordedSetups(restarted, 1));
+        Setup setup = new Setup(this, key, restarted, search, flowControl.admitRecordedSetups(restarted, 1));
         if (predecessor != null) {
             predecessor.moveListenersTo(setup);
         }
@@ -329,7 +329,7 @@ public final class Coordinator implements OriginListener {
                 members.add(open);
             }
         }
-        new GroupSetup(this, members, admission.admitRecordedSetups(member, members.size())).start(0);
+        new GroupSetup(this, members, flowControl.admitRecordedSetups(member, members.size())).start(0);
     }
 
     private boolean checkProgress() {

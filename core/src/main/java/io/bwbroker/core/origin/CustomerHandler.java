@@ -101,8 +101,8 @@ public final class CustomerHandler {
             Reservation reservation = resolver.resolve(customer, QUOTE_REQUEST_ID, normalized);
             RouteSearch search = resolver.createRouteSearch(reservation);
             int weight = normalized.getAlternatives() ? AlternativeSearch.PARALLEL_QUOTE_COUNT : 1;
-            AdmissionQueue.Permit permit = coordinator
-                    .getAdmission()
+            RequestQueue.Permit permit = coordinator
+                    .getFlowControl()
                     .admitQuotes(call, reservation, weight, () -> quote(customer, request, call));
             if (permit != null) {
                 Quote quote = new Quote(coordinator, reservation, search, permit);
@@ -135,7 +135,7 @@ public final class CustomerHandler {
             return;
         }
         RouteSearch search = resolver.createRouteSearch(reservation);
-        AdmissionQueue.Permit permit = coordinator.getAdmission().admitSetups(call, reservation, 1, retry);
+        RequestQueue.Permit permit = coordinator.getFlowControl().admitSetups(call, reservation, 1, retry);
         if (permit != null) {
             Setup setup = new Setup(coordinator, key, reservation, search, permit);
             context.log().append(LogRecord.newBuilder().setReservation(reservation));

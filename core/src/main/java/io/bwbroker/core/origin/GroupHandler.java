@@ -118,8 +118,8 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
             }
             runForMember(member.getRequestId(), () -> checkMember(member, members, changedIds));
         }
-        AdmissionQueue.Permit permit = coordinator
-                .getAdmission()
+        RequestQueue.Permit permit = coordinator
+                .getFlowControl()
                 .admitSetups(call, members.getFirst(), members.size(), () -> loadAndStart(group, requests, call));
         if (permit != null) {
             context.log().appendAtomically(() -> {

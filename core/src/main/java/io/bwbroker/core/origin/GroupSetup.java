@@ -146,7 +146,7 @@ final class GroupSetup {
 
     private final Coordinator coordinator;
     private final LeaderContext context;
-    private final AdmissionQueue.Permit permit;
+    private final RequestQueue.Permit permit;
     /** In the order in which they are held. */
     private final List<Member> members = new ArrayList<>();
 
@@ -157,7 +157,7 @@ final class GroupSetup {
     private int reorderCount;
 
     /** {@code reservations} are undecided and have no hold. A backup follows its primary, if that is among them. */
-    GroupSetup(Coordinator coordinator, List<Reservation> reservations, AdmissionQueue.Permit permit) {
+    GroupSetup(Coordinator coordinator, List<Reservation> reservations, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
         this.permit = permit;
         this.context = coordinator.getContext();

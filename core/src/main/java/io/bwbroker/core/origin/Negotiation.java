@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Negotiation extends Operation {
 
-    /** From the end of the wait in the {@link AdmissionQueue}. */
+    /** From the end of the wait in the {@link RequestQueue}. */
     static final long DEADLINE_MS = 4000;
 
     private static final long MIN_UNREACHABLE_RETRY_MS = 100;
@@ -39,7 +39,7 @@ abstract class Negotiation extends Operation {
     final Coordinator coordinator;
     final LeaderContext context;
     final Reservation reservation;
-    final AdmissionQueue.Permit permit;
+    final RequestQueue.Permit permit;
     private final RouteSearch search;
     private final long startMs;
     private final List<Refusal> earlierRefusals = new ArrayList<>();
@@ -72,7 +72,7 @@ abstract class Negotiation extends Operation {
             ByteString reservationKey,
             Reservation reservation,
             RouteSearch search,
-            AdmissionQueue.Permit permit) {
+            RequestQueue.Permit permit) {
         super(reservationKey);
         this.coordinator = coordinator;
         this.context = coordinator.getContext();

@@ -18,7 +18,7 @@ final class Quote extends Negotiation {
 
     private final List<Alternatives> linkAlternatives = new ArrayList<>();
 
-    Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, AdmissionQueue.Permit permit) {
+    Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
         super(coordinator, coordinator.createTemporaryKey(), reservation, search, permit);
     }
 

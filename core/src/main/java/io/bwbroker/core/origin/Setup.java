@@ -39,7 +39,7 @@ class Setup extends Negotiation {
             ByteString reservationKey,
             Reservation reservation,
             RouteSearch search,
-            AdmissionQueue.Permit permit) {
+            RequestQueue.Permit permit) {
         super(coordinator, reservationKey, reservation, search, permit);
     }
 

@@ -8,18 +8,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a request may start at its origin, before anything is recorded or held. See docs/overload.md. */
-final class AdmissionControl {
+final class FlowControl {
     /** An origin with fewer active requests causes no overload, so it ignores its windows. */
     private static final int MIN_CONCURRENCY = 8;
     /** Quotes have this fraction of the largest window of setups. */
     private static final int QUOTE_WINDOW_DIVISOR = 4;
 
     private final LeaderContext context;
-    private final Map<String, AdmissionQueue> setupQueuesByDestination = new HashMap<>();
-    private final Map<String, AdmissionQueue> quoteQueuesByDestination = new HashMap<>();
+    private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
+    private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
     private int activeCount;
 
-    AdmissionControl(LeaderContext context) {
+    FlowControl(LeaderContext context) {
         this.context = context;
     }
 
@@ -27,16 +27,16 @@ final class AdmissionControl {
      * Returns a permit for {@code weight} setups, which the caller releases. Otherwise it returns null, and either sheds
      * {@code call} or runs {@code retry} when its turn has come. A second call of this method then returns the permit.
      */
-    AdmissionQueue.@Nullable Permit admitSetups(Call<?> call, Reservation reservation, int weight, Runnable retry) {
-        AdmissionQueue.Permit permit = call.takePermit();
+    RequestQueue.@Nullable Permit admitSetups(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+        RequestQueue.Permit permit = call.takePermit();
         return permit != null
                 ? permit
                 : getSetupQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
     }
 
     /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
-    AdmissionQueue.@Nullable Permit admitQuotes(Call<?> call, Reservation reservation, int weight, Runnable retry) {
-        AdmissionQueue.Permit permit = call.takePermit();
+    RequestQueue.@Nullable Permit admitQuotes(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+        RequestQueue.Permit permit = call.takePermit();
         if (permit == null) {
             permit = getQuoteQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
         }
@@ -47,7 +47,7 @@ final class AdmissionControl {
     }
 
     /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
-    AdmissionQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
+    RequestQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
         return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
     }
 
@@ -59,19 +59,19 @@ final class AdmissionControl {
         return activeCount < MIN_CONCURRENCY;
     }
 
-    private AdmissionQueue getSetupQueue(String destination) {
-        AdmissionQueue queue = setupQueuesByDestination.get(destination);
+    private RequestQueue getSetupQueue(String destination) {
+        RequestQueue queue = setupQueuesByDestination.get(destination);
         if (queue == null) {
-            queue = new AdmissionQueue(context, this, context.options().shedThreshold(), null);
+            queue = new RequestQueue(context, this, context.options().shedThreshold(), null);
             setupQueuesByDestination.put(destination, queue);
         }
         return queue;
     }
 
-    private AdmissionQueue getQuoteQueue(String destination) {
+    private RequestQueue getQuoteQueue(String destination) {
         int maxWindowSize = Math.ceilDiv(context.options().shedThreshold(), QUOTE_WINDOW_DIVISOR);
         return quoteQueuesByDestination.computeIfAbsent(
-                destination, _ -> new AdmissionQueue(context, this, maxWindowSize, getSetupQueue(destination)));
+                destination, _ -> new RequestQueue(context, this, maxWindowSize, getSetupQueue(destination)));
     }
 
     /** The site of a recorded request may have left the directory. */

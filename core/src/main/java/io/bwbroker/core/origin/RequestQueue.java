@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The requests toward one destination domain that are active or wait for their turn. The customers share one {@link
  * CongestionWindow} equally. All counts are of reservations, so a group counts by its members. See docs/overload.md.
  */
-final class AdmissionQueue {
+final class RequestQueue {
     static final String OVERLOAD_DETAIL = "the origin has too many requests for this destination; nothing was recorded";
 
     /** Of one customer. It is less than one caller's limit on open calls, so a slow destination cannot use that up. */
@@ -113,9 +113,9 @@ final class AdmissionQueue {
     }
 
     private final LeaderContext context;
-    private final AdmissionControl control;
+    private final FlowControl control;
     private final int maxWindowSize;
-    private final @Nullable AdmissionQueue priorityQueue;
+    private final @Nullable RequestQueue priorityQueue;
     private final Map<String, Share> sharesByCustomer = new HashMap<>();
     /** The share that was served last is last. */
     private final SequencedSet<Share> waitingShares = new LinkedHashSet<>();
@@ -129,11 +129,7 @@ final class AdmissionQueue {
     private boolean drainScheduled;
 
     /** While requests wait in {@code priorityQueue}, each customer has only one active request here. */
-    AdmissionQueue(
-            LeaderContext context,
-            AdmissionControl control,
-            int maxWindowSize,
-            @Nullable AdmissionQueue priorityQueue) {
+    RequestQueue(LeaderContext context, FlowControl control, int maxWindowSize, @Nullable RequestQueue priorityQueue) {
         this.context = context;
         this.control = control;
         this.maxWindowSize = maxWindowSize;

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays the collapses of journal/overload.md, and checks the promises of docs/overload.md. All times are virtual. */
-class AdmissionControlTest {
+class FlowControlTest {
     private static final Runnable IDLE = () -> {};
 
     @ParameterizedTest
