@@ -7,13 +7,12 @@ import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.DomainEndpoint;
+import io.bwbroker.node.network.Transports;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -50,7 +49,7 @@ public final class LoadClient implements AutoCloseable {
     private static final int ANY_NODE_TIMEOUT_S = 15;
 
     private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-            THREAD_COUNT, new DefaultThreadFactory("load-client", true), NioIoHandler.newFactory());
+            THREAD_COUNT, new DefaultThreadFactory("load-client", true), Transports.createIoHandlerFactory());
     private final Map<String, DomainSession> sessions = new LinkedHashMap<>();
     private final Observer observer;
 
@@ -103,7 +102,7 @@ public final class LoadClient implements AutoCloseable {
     public LoadClient(Map<DomainEndpoint, String> tokens, RetryPolicy policy, @Nullable Consumer<Answer> history) {
         observer = new Observer(history);
         Bootstrap template = new Bootstrap()
-                .channel(NioSocketChannel.class)
+                .channel(Transports.getSocketChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
         Map<EventLoop, List<DomainSession>> sessionsByLoop = new HashMap<>();
         tokens.forEach((domain, token) -> {
@@ -167,6 +166,10 @@ public final class LoadClient implements AutoCloseable {
     private static <T> T querySession(DomainSession session, Function<DomainSession, T> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(session), session.eventLoop)
                 .join();
+    }
+
+    EventLoop getEventLoop(String domain) {
+        return Objects.requireNonNull(sessions.get(domain), domain).eventLoop;
     }
 
     /** Starts {@code call}. {@code callback} receives its final answer on an event loop, and must not block. */

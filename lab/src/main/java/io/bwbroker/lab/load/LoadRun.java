@@ -1,5 +1,6 @@
 package io.bwbroker.lab.load;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -11,10 +12,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** One run of open-loop or closed-loop load, sent from the thread that calls its {@code run} method. */
+/** One run of open-loop or closed-loop load, created on the thread that calls its {@code run} method. */
 public final class LoadRun {
-    /** Calls that fall due within this time are sent together, which limits wake-ups at high rates. */
-    private static final long MIN_SLEEP_NANOS = 200_000;
+    /** Send times are rounded up to a multiple of this, which limits wake-ups at high rates. */
+    private static final long SEND_TICK_NANOS = 500_000;
+    /** Calls reach their event loops in batches, up to this long before they are due. */
+    private static final long LOOKAHEAD_NANOS = 20_000_000;
 
     private static final int DRAIN_POLL_PERIOD_MS = 5;
 
@@ -59,10 +62,10 @@ public final class LoadRun {
             while (!stopRequested && offsetNanos < duration.toNanos()) {
                 long scheduledNanos = startNanos + (long) offsetNanos;
                 long remainingNanos = scheduledNanos - System.nanoTime();
-                if (remainingNanos > 0) {
-                    LockSupport.parkNanos(Math.max(remainingNanos, MIN_SLEEP_NANOS));
+                if (remainingNanos > LOOKAHEAD_NANOS) {
+                    LockSupport.parkNanos(remainingNanos - LOOKAHEAD_NANOS / 2);
                 } else {
-                    sendCall(statistics, scheduledNanos, () -> {});
+                    scheduleCall(statistics, scheduledNanos);
                     offsetNanos += random.nextExponential() * 1e9 / ratePerS;
                 }
             }
@@ -75,7 +78,8 @@ public final class LoadRun {
         return measureRun((statistics, startNanos) -> {
             for (long index = 0; index < callCount; index++) {
                 permits.acquire();
-                sendCall(statistics, System.nanoTime(), permits::release);
+                statistics.recordCall();
+                sendCall(calls.get(), statistics, System.nanoTime(), permits::release);
             }
         });
     }
@@ -98,9 +102,19 @@ public final class LoadRun {
         }
     }
 
-    private void sendCall(LoadStatistics statistics, long scheduledNanos, Runnable completionListener) {
+    private void scheduleCall(LoadStatistics statistics, long scheduledNanos) {
         Call call = calls.get();
-        statistics.recordSend(System.nanoTime() - scheduledNanos);
+        statistics.recordCall();
+        long sendNanos = Math.ceilDiv(scheduledNanos, SEND_TICK_NANOS) * SEND_TICK_NANOS;
+        client.getEventLoop(call.domain())
+                .schedule(
+                        () -> sendCall(call, statistics, scheduledNanos, () -> {}),
+                        sendNanos - System.nanoTime(),
+                        NANOSECONDS);
+    }
+
+    private void sendCall(Call call, LoadStatistics statistics, long scheduledNanos, Runnable completionListener) {
+        statistics.recordLag(System.nanoTime() - scheduledNanos);
         client.sendCall(call, answer -> {
             answerListener.accept(answer);
             statistics.recordAnswer(scheduledNanos, answer);

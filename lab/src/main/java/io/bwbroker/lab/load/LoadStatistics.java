@@ -37,8 +37,11 @@ final class LoadStatistics {
         lastAnswerNanos = startNanos;
     }
 
-    synchronized void recordSend(long lagNanos) {
+    synchronized void recordCall() {
         sentCount++;
+    }
+
+    synchronized void recordLag(long lagNanos) {
         lagMicros.recordValue(Math.max(lagNanos, 0) / 1_000);
     }
 
