@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends single requests to one node, and tells a node that is slow from one that is paused. Thread-safe. */
 final class NodeConnection {
-    /** More than the 5 s in which a live node answers. */
-    static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(8);
-
     private static final Duration FAILURE_PENALTY = Duration.ofSeconds(2);
     /** Less than the 30 s after which {@link HttpClient} closes an idle connection. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -29,6 +26,10 @@ final class NodeConnection {
     private final URI url;
     private final Supplier<HttpClient> httpClient;
     private @Nullable CompletableFuture<?> connection;
+    private @Nullable CompletableFuture<?> ping;
+    /** The fastest exchange so far, or 0. It lengthens the silence timeout of a distant node. */
+    private volatile long minRoundTripNanos;
+
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile long lastFailureNanos = System.nanoTime() - FAILURE_PENALTY.toNanos();
 
@@ -47,18 +48,21 @@ final class NodeConnection {
      * performs a TLS handshake for every request that starts before the first handshake ends.
      */
     void connect(Duration timeout) throws IOException, InterruptedException {
-        await(getConnection(), timeout, timeout);
+        await(getConnection(), timeout, timeout, false);
     }
 
     /**
-     * Fails after {@code timeout}, or once the node has answered no request at all for {@code silenceTimeout}. Unlike
+     * Fails after {@code timeout}, or once the node has answered neither a request nor a ping for {@code silenceTimeout}. Unlike
      * {@link HttpRequest#timeout}, both also cover the response body.
      */
     <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler, Duration silenceTimeout, Duration timeout)
             throws IOException, InterruptedException {
         CompletableFuture<HttpResponse<T>> future = httpClient.get().sendAsync(request, handler);
+        long startNanos = System.nanoTime();
         try {
-            return await(future, silenceTimeout, timeout);
+            HttpResponse<T> response = await(future, silenceTimeout, timeout, true);
+            recordResponse(startNanos);
+            return response;
         } finally {
             if (!future.isDone()) {
                 future.cancel(true);
@@ -82,25 +86,49 @@ final class NodeConnection {
                 || connection.isCompletedExceptionally()
                 || System.nanoTime() - lastActivityNanos > IDLE_TIMEOUT.toNanos()) {
             lastActivityNanos = System.nanoTime();
-            HttpRequest request = HttpRequest.newBuilder(url.resolve("v1/status"))
-                    .timeout(RESPONSE_TIMEOUT)
-                    .build();
-            connection = httpClient.get().sendAsync(request, BodyHandlers.discarding());
+            connection = requestStatus();
         }
         return connection;
     }
 
-    private <T> T await(CompletableFuture<T> future, Duration silenceTimeout, Duration timeout)
+    /** {@link HttpClient} cannot send an HTTP/2 PING, so all waiting callers share one status call. */
+    private synchronized void sendPing() {
+        if (ping == null || ping.isDone()) {
+            ping = requestStatus();
+        }
+    }
+
+    private CompletableFuture<?> requestStatus() {
+        long startNanos = System.nanoTime();
+        HttpRequest request = HttpRequest.newBuilder(url.resolve("v1/status"))
+                .timeout(RetryRules.RESPONSE_TIMEOUT)
+                .build();
+        return httpClient.get().sendAsync(request, BodyHandlers.discarding()).thenRun(() -> recordResponse(startNanos));
+    }
+
+    private void recordResponse(long startNanos) {
+        long nowNanos = System.nanoTime();
+        lastActivityNanos = nowNanos;
+        if (minRoundTripNanos == 0 || nowNanos - startNanos < minRoundTripNanos) {
+            minRoundTripNanos = nowNanos - startNanos;
+        }
+    }
+
+    private <T> T await(CompletableFuture<T> future, Duration silenceTimeout, Duration timeout, boolean pings)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        long pingDelayNanos = RetryRules.computePingDelayNanos(silenceTimeout.toNanos());
         while (true) {
             long lastActivityOffsetNanos = Math.max(0, lastActivityNanos - startNanos);
-            long limitNanos = Math.min(timeout.toNanos(), lastActivityOffsetNanos + silenceTimeout.toNanos());
-            long remainingNanos = limitNanos - (System.nanoTime() - startNanos);
+            long limitNanos =
+                    Math.min(timeout.toNanos(), lastActivityOffsetNanos + silenceTimeout.toNanos() + minRoundTripNanos);
+            long elapsedNanos = System.nanoTime() - startNanos;
+            long remainingNanos = limitNanos - elapsedNanos;
+            if (pings && elapsedNanos - lastActivityOffsetNanos >= pingDelayNanos) {
+                sendPing();
+            }
             try {
-                T result = future.get(remainingNanos, NANOSECONDS);
-                lastActivityNanos = System.nanoTime();
-                return result;
+                return future.get(Math.min(remainingNanos, pingDelayNanos), NANOSECONDS);
             } catch (TimeoutException _) {
                 if (remainingNanos <= 0) {
                     throw new HttpTimeoutException("no response in " + NANOSECONDS.toMillis(limitNanos) + " ms");

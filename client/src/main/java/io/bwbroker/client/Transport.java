@@ -1,6 +1,6 @@
 package io.bwbroker.client;
 
-import static io.bwbroker.client.NodeConnection.RESPONSE_TIMEOUT;
+import static io.bwbroker.client.RetryRules.RESPONSE_TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,17 +20,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes of one domain, and repeats them until the answer is final. Thread-safe. */
 final class Transport implements AutoCloseable {
-    /** Detects a paused node early. It doubles after each timeout, so that a slow call can still finish. */
-    private static final Duration INITIAL_SILENCE_TIMEOUT = Duration.ofSeconds(2);
-
-    private static final long INITIAL_BACKOFF_MS = 20;
-    private static final long MAX_BACKOFF_MS = 500;
+    /** The first handshake of a process also loads its TLS code. */
+    private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
     /** A call that is not {@code idempotent} is never repeated once a node may have acted on it. */
     record Call(String method, String path, @Nullable Object body, boolean idempotent) {
@@ -136,18 +132,20 @@ final class Transport implements AutoCloseable {
     }
 
     private <T> HttpResponse<T> sendWithRetries(Call call, BodyHandler<T> handler) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        Duration silenceTimeout = INITIAL_SILENCE_TIMEOUT;
-        long backoffMs = INITIAL_BACKOFF_MS;
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + timeout.toNanos();
+        // It doubles after each timeout, so that a call still finishes on a slow network or machine.
+        Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
         Set<NodeConnection> untrustedNodes = new HashSet<>();
         while (true) {
             int index = preferredIndex.get();
             NodeConnection node = nodes.get(index);
-            long delayMs = ThreadLocalRandom.current().nextLong(backoffMs);
+            long retryAfterMs = 0;
             boolean maybeExecuted = false;
             String lastResult;
             try {
-                node.connect(limitToDeadline(silenceTimeout, deadlineNanos));
+                node.connect(limitToDeadline(
+                        answered ? silenceTimeout : silenceTimeout.plus(FIRST_CONNECT_TIMEOUT), deadlineNanos));
                 maybeExecuted = true;
                 HttpResponse<T> response = node.send(
                         createRequest(node, call),
@@ -158,12 +156,12 @@ final class Transport implements AutoCloseable {
                 if (!followLeaderHint(response) && status >= 500) {
                     selectNextNode(index);
                 }
-                if (status != 202 && status != 429 && status < 500) {
+                if (RetryRules.isFinal(status)) {
                     answered = true;
                     return response;
                 }
                 maybeExecuted = status != 429;
-                delayMs += parseRetryAfterMs(response);
+                retryAfterMs = parseRetryAfterMs(response);
                 lastResult = status == 202 ? "still pending" : describeProblem(response);
             } catch (IOException failure) {
                 if (hasCertificateCause(failure) && untrustedNodes.add(node) && untrustedNodes.size() == nodes.size()) {
@@ -178,6 +176,7 @@ final class Transport implements AutoCloseable {
                 selectNextNode(index);
                 lastResult = describeFailure(failure);
             }
+            long delayMs = RetryRules.computeDelayMs((System.nanoTime() - startNanos) / 1_000_000, retryAfterMs);
             if ((maybeExecuted && !call.idempotent())
                     || limitToDeadline(timeout, deadlineNanos).toMillis() <= delayMs) {
                 throw new OutcomeUnknownException(
@@ -192,7 +191,6 @@ final class Transport implements AutoCloseable {
                         null);
             }
             Thread.sleep(delayMs);
-            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
         }
     }
 

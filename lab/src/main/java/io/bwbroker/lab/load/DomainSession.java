@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bwbroker.client.DomainEndpoint;
+import io.bwbroker.client.RetryRules;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -16,11 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes of one domain until each has a final answer. Confined to {@link #eventLoop}. */
 final class DomainSession {
-    /** Longer than the 5 s after which a node answers 202. */
-    private static final int RESPONSE_TIMEOUT_MS = 7_000;
-
-    private static final int MIN_RETRY_DELAY_MS = 20;
-    private static final int MAX_OUTAGE_DELAY_MS = 500;
+    private static final int RESPONSE_TIMEOUT_MS = (int) RetryRules.RESPONSE_TIMEOUT.toMillis();
 
     final EventLoop eventLoop;
 
@@ -116,18 +113,17 @@ final class DomainSession {
         if (status == 503 && connection == leader) {
             leader = null;
         }
-        if (status != 202 && status != 503 && (status != 429 || !policy.retryOverload())) {
+        if (RetryRules.isFinal(status) || (status == 429 && !policy.retryOverload())) {
             finishCall(openCall, answer);
         } else if (wasLastAwaited) {
-            long delayMs = Math.min(SECONDS.toMillis(exchange.retryAfterS), policy.maxRetryDelayMs());
-            repeatCall(openCall, Math.max(delayMs, MIN_RETRY_DELAY_MS));
+            repeatCall(openCall, Math.min(SECONDS.toMillis(exchange.retryAfterS), policy.maxRetryDelayMs()));
         }
     }
 
     void handleMissingResponse(Exchange exchange) {
         if (stopAwaiting(exchange)) {
             observer.recordResend();
-            repeatCall(exchange.openCall, 1);
+            repeatCall(exchange.openCall, 0);
         }
     }
 
@@ -141,7 +137,7 @@ final class DomainSession {
         return exchange.openCall.awaitedExchangeCount == 0 && !exchange.openCall.finished;
     }
 
-    private void repeatCall(OpenCall openCall, long delayMs) {
+    private void repeatCall(OpenCall openCall, long retryAfterMs) {
         long nowNanos = System.nanoTime();
         if (openCall.abandoned || openCall.getAgeMs() > policy.deadlineMs()) {
             int status = openCall.abandoned ? Answer.ABANDONED : Answer.TIMED_OUT;
@@ -149,7 +145,10 @@ final class DomainSession {
             observer.recordAnswer(answer);
             finishCall(openCall, answer);
         } else if (!eventLoop.isShuttingDown()) {
-            eventLoop.schedule(() -> sendCall(openCall), delayMs, MILLISECONDS);
+            eventLoop.schedule(
+                    () -> sendCall(openCall),
+                    RetryRules.computeDelayMs(openCall.getAgeMs(), retryAfterMs),
+                    MILLISECONDS);
         }
     }
 
@@ -166,8 +165,7 @@ final class DomainSession {
         }
         NodeConnection connection = selectNode();
         if (connection == null) {
-            // The delay grows with the outage, so that the waiting calls do not occupy the event loop.
-            repeatCall(openCall, Math.clamp(openCall.getAgeMs() / 10, MIN_RETRY_DELAY_MS, MAX_OUTAGE_DELAY_MS));
+            repeatCall(openCall, 0);
         } else {
             sendExchange(openCall, connection);
         }

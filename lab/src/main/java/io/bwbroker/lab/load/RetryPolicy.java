@@ -1,7 +1,9 @@
 package io.bwbroker.lab.load;
 
+import io.bwbroker.client.RetryRules;
+
 /**
- * How {@link LoadClient} addresses and repeats calls. A repeated call always keeps its request ID.
+ * How {@link LoadClient} addresses calls, and where it departs from {@link RetryRules}. A repeated call always keeps its request ID.
  *
  * @param anyNode send to a random node of the domain instead of its leader
  * @param retryOverload repeat a call that got 429; otherwise 429 is its final answer
@@ -23,5 +25,11 @@ public record RetryPolicy(
         double duplicatePercent,
         double abandonPercent,
         int deadlineMs) {
-    public static final RetryPolicy DEFAULT = new RetryPolicy(false, true, 5_000, 300, 0, 0, 0, 0, 60_000);
+    public static final RetryPolicy DEFAULT = createDefault(60_000);
+
+    /** Returns the policy of the Java client. */
+    public static RetryPolicy createDefault(int deadlineMs) {
+        return new RetryPolicy(
+                false, true, deadlineMs, (int) RetryRules.SILENCE_TIMEOUT.toMillis(), 0, 0, 0, 0, deadlineMs);
+    }
 }
