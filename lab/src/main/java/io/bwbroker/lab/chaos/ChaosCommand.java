@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +27,10 @@ import picocli.CommandLine.Spec;
         description = "Runs fault scenarios on real processes under load, and audits the client history of each."
                 + " Exits 1 if one fails, and 2 if one that was named cannot run on this machine.")
 public final class ChaosCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SCENARIO", description = "The scenarios to run. Default: all.")
+    @Parameters(
+            paramLabel = "SCENARIO",
+            description =
+                    "The scenarios to run; `overload` runs all of the overload measurements. Default: all others.")
     private List<String> names = new ArrayList<>();
 
     @Option(names = "--list", description = "List the scenarios and exit.")
@@ -54,6 +58,11 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "Selects the load and the fault timing. Default: 1.")
     private long seed = 1;
 
+    @Option(
+            names = "--node-flags",
+            description = "Run the nodes with the JVM flags of `bwbroker node` instead of those of `cluster up`.")
+    private boolean usesNodeCommandFlags;
+
     @Option(names = "--json", description = "Print one line of JSON for each scenario.")
     private boolean json;
 
@@ -64,7 +73,7 @@ public final class ChaosCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter output = spec.commandLine().getOut();
         if (listsScenarios) {
-            Scenario.ALL.forEach(scenario -> output.printf("%-28s %s%n", scenario.name(), scenario.description()));
+            listScenarios().forEach(scenario -> output.printf("%-28s %s%n", scenario.name(), scenario.description()));
             return 0;
         }
         if (preset != null && directory != null) {
@@ -75,7 +84,10 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         List<Scenario> scenarios = names.isEmpty()
                 ? Scenario.ALL
-                : names.stream().map(ChaosCommand::findScenario).toList();
+                : names.stream()
+                        .flatMap(name ->
+                                name.equals("overload") ? Overload.SCENARIOS.stream() : Stream.of(findScenario(name)))
+                        .toList();
         List<Status> statuses = new ArrayList<>();
         for (Scenario scenario : scenarios) {
             spec.commandLine().getErr().println("running " + scenario.name() + ": " + scenario.description());
@@ -94,7 +106,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private ScenarioResult runScenario(Scenario scenario) throws IOException, InterruptedException {
-        ScenarioRunner runner = new ScenarioRunner(ratePerS, seed);
+        ScenarioRunner runner = new ScenarioRunner(ratePerS, seed, usesNodeCommandFlags);
         Federation topology = scenario.topology();
         if (topology != null) {
             return runner.runOnNewCluster(scenario, topology);
@@ -106,8 +118,12 @@ public final class ChaosCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(preset, Preset.MEDIUM).generateFederation());
     }
 
+    private static Stream<Scenario> listScenarios() {
+        return Stream.concat(Scenario.ALL.stream(), Overload.SCENARIOS.stream());
+    }
+
     private static Scenario findScenario(String name) {
-        return Scenario.ALL.stream()
+        return listScenarios()
                 .filter(scenario -> scenario.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("unknown scenario " + name + "; see `bwbroker chaos --list`"));

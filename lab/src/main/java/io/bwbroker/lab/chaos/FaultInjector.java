@@ -1,6 +1,7 @@
 package io.bwbroker.lab.chaos;
 
 import io.bwbroker.cli.support.ClusterManifest.Node;
+import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.Parallel;
@@ -23,6 +24,7 @@ final class FaultInjector {
     private final Set<Node> pausedNodes = new HashSet<>();
     private final Map<Node, List<String>> extraFlags = new HashMap<>();
     private final Map<Node, DataDirectory> volumes = new HashMap<>();
+    private boolean usesNodeCommandFlags;
 
     FaultInjector(LocalCluster cluster) {
         this.cluster = cluster;
@@ -95,11 +97,30 @@ final class FaultInjector {
         for (Node node : nodes) {
             List<String> command = new ArrayList<>(
                     extraFlags.containsKey(node) ? NodeJvm.addFaultInjection(node.command()) : node.command());
+            if (usesNodeCommandFlags) {
+                replaceJvmFlags(command);
+            }
             command.addAll(1, extraFlags.getOrDefault(node, List.of()));
             cluster.startNode(new Node(
                     node.id(), node.host(), node.url(), node.dataDir(), node.pidFile(), node.logFile(), command));
             downNodes.remove(node);
         }
+    }
+
+    /** Restarts every node with the JVM flags of {@code bwbroker node}, which it keeps until {@link #undoFaults}. */
+    synchronized void restartWithNodeCommandFlags() throws IOException, InterruptedException {
+        usesNodeCommandFlags = true;
+        killNodes(cluster.listNodes());
+        startNodes(cluster.listNodes());
+        awaitReady(cluster.listNodes());
+    }
+
+    private static void replaceJvmFlags(List<String> command) {
+        List<String> flags = command.subList(1, command.indexOf("-cp"));
+        List<String> userFlags =
+                List.of(System.getenv().getOrDefault("BWBROKER_NODE_OPTS", "").split("\s+"));
+        flags.removeIf(flag -> !flag.startsWith("-Djava.library.path=") && !userFlags.contains(flag));
+        flags.addFirst("@" + Installation.locateCurrent().getNodeJar().resolveSibling("node.options"));
     }
 
     /** Restarts {@code nodes} with JVM flags that they keep until {@link #undoFaults}. */
@@ -176,7 +197,8 @@ final class FaultInjector {
     synchronized void undoFaults() throws IOException, InterruptedException {
         reconnectNodes();
         removeVolumes();
-        killNodes(List.copyOf(extraFlags.keySet()));
+        killNodes(usesNodeCommandFlags ? cluster.listNodes() : List.copyOf(extraFlags.keySet()));
+        usesNodeCommandFlags = false;
         extraFlags.clear();
     }
 }

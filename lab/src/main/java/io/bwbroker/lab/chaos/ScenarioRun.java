@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a scenario: its cluster, load, client history, figures and unmet requirements. */
 final class ScenarioRun implements AutoCloseable {
     /** The deadline outlasts the longest outage of any scenario. */
-    static final RetryPolicy RETRY_POLICY = new RetryPolicy(false, true, 5_000, 300, 0, 0, 0, 0, 180_000);
+    static final RetryPolicy RETRY_POLICY = RetryPolicy.createDefault(180_000);
 
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
     /** Long enough for new leaders to open their standby connections to the neighbours. */
@@ -81,6 +81,15 @@ final class ScenarioRun implements AutoCloseable {
         return adoptClient(new LoadClient(connection, policy, history));
     }
 
+    /** Returns a connected client of a new customer, which has a token only in {@code origin}. */
+    LoadClient openClientOfNewCustomer(String origin) throws InterruptedException {
+        String token = getOperator(origin)
+                .call("POST", "/v1/domain/tokens", Map.of("customer", "second-customer"))
+                .path("token")
+                .asText();
+        return adoptClient(new LoadClient(Map.of(getOperator(origin).getEndpoint(), token), RETRY_POLICY, null));
+    }
+
     LoadClient adoptClient(LoadClient client) throws InterruptedException {
         clients.add(client);
         client.awaitConnections();
@@ -99,20 +108,25 @@ final class ScenarioRun implements AutoCloseable {
         var options = new FeedGenerator.Options(seed, false, bandwidthScale, null, 0);
         MixedWorkload workload = new MixedWorkload(new FeedGenerator(cluster.getManifest(), options), seed);
         LoadRun run = new LoadRun(openClient(policy), workload, workload::recordAnswer, _ -> {});
-        CompletableFuture<LoadReport> report = new CompletableFuture<>();
-        Thread.ofPlatform().name("chaos-load").daemon().start(() -> {
-            try {
-                report.complete(run.runOpenLoop(ratePerS, Duration.ofDays(1), seed));
-            } catch (InterruptedException | RuntimeException failure) {
-                report.completeExceptionally(failure);
-            }
-        });
-        load = new BackgroundLoad(workload, run, report);
+        load = new BackgroundLoad(workload, run, startInBackground(run, ratePerS));
         Thread.sleep(WARM_UP_TIME);
         Polling.waitUntil(
                 MIN_PROFILE_SIZE + " feeds are confirmed",
                 () -> workload.getProfile().countReservations() >= MIN_PROFILE_SIZE);
         return workload;
+    }
+
+    /** Sends open-loop load until {@code run} is stopped. */
+    CompletableFuture<LoadReport> startInBackground(LoadRun run, double loadRatePerS) {
+        CompletableFuture<LoadReport> report = new CompletableFuture<>();
+        Thread.ofPlatform().name("chaos-load").daemon().start(() -> {
+            try {
+                report.complete(run.runOpenLoop(loadRatePerS, Duration.ofDays(1), seed));
+            } catch (InterruptedException | RuntimeException failure) {
+                report.completeExceptionally(failure);
+            }
+        });
+        return report;
     }
 
     /** Requires that feeds are still confirmed, then stops the load and requires a final answer to every call. */

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario with its audit, and undoes its faults however it ends. A null rate suits the cluster's size. */
-record ScenarioRunner(@Nullable Double ratePerS, long seed) {
+record ScenarioRunner(@Nullable Double ratePerS, long seed, boolean usesNodeCommandFlags) {
     private static final int RATE_PER_DOMAIN = 50;
     private static final int RATE_PER_CORE = 100;
     private static final int CORES_PER_FULL_RATE = 8;
@@ -58,6 +58,10 @@ record ScenarioRunner(@Nullable Double ratePerS, long seed) {
             AuditReport audit = null;
             Status status = Status.FAILED;
             try {
+                if (usesNodeCommandFlags) {
+                    run.faults.restartWithNodeCommandFlags();
+                    FederationWarmUp.warmUp(cluster, cluster.listNodes().size());
+                }
                 scenario.script().execute(run);
                 audit = run.auditHistory();
                 status = run.getProblems().isEmpty() ? Status.PASSED : Status.FAILED;

@@ -1,0 +1,265 @@
+package io.bwbroker.lab.chaos;
+
+import io.bwbroker.cli.support.ClusterManifest;
+import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.lab.load.Call;
+import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadClient;
+import io.bwbroker.lab.load.LoadReport;
+import io.bwbroker.lab.load.LoadRun;
+import io.bwbroker.lab.load.ResourceUsage;
+import io.bwbroker.lab.load.RetryPolicy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The measurements of docs/overload.md. Each fails on a refusal, an error or an election that the load causes, and only
+ * reports speed. A second customer sends 10 setups/s to the busiest origin meanwhile.
+ */
+final class Overload {
+    static final List<Scenario> SCENARIOS = List.of(
+            createScenario("flood-3x", "3 times the capacity for 30 s", overload -> overload.flood(3, false)),
+            createScenario("flood-10x", "10 times the capacity for 30 s", overload -> overload.flood(10, false)),
+            createScenario("origin-flood-3x", "3 times one origin's capacity", overload -> overload.flood(3, true)),
+            createScenario("origin-flood-10x", "10 times one origin's capacity", overload -> overload.flood(10, true)),
+            createScenario("burst", "The calls of 10 s arrive in 1 s", Overload::sendBurst),
+            createScenario("busy-machine", "Other threads take half of the cores", Overload::occupyCores),
+            createScenario("quote-flood", "5,000 open quotes toward a carrier that is down", Overload::floodQuotes),
+            new Scenario(
+                    "client-failover",
+                    "The Java client's origin loses its leader to SIGKILL, then to SIGSTOP",
+                    ClientFailover::runScenario));
+
+    private static final Duration FLOOD_DURATION = Duration.ofSeconds(30);
+    /** The backlog of a larger flood would take minutes to serve, so its clients leave when it ends. */
+    private static final int MAX_DRAINED_FACTOR = 3;
+    /** The longest time for which an origin still works for a client that has left. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration NORMAL_LOAD_DURATION = Duration.ofSeconds(10);
+    private static final int CAPACITY_CONCURRENCY = 1_000;
+    private static final int QUOTE_CONCURRENCY = 5_000;
+    private static final int SECOND_CUSTOMER_RATE_PER_S = 10;
+    /** Feeds of 2 to 8 Mbps all fit. */
+    private static final double BANDWIDTH_SCALE = 0.001;
+
+    private interface Measurement {
+        void execute(Overload overload) throws IOException, InterruptedException;
+    }
+
+    private record Background(LoadRun run, CompletableFuture<LoadReport> report) {}
+
+    private final ScenarioRun run;
+    private final LoadClient client;
+    private final String busiestOrigin;
+
+    private Overload(ScenarioRun run) throws InterruptedException {
+        this.run = run;
+        client = run.openClient(ScenarioRun.RETRY_POLICY);
+        busiestOrigin = Stream.generate(createFeeds(false))
+                .limit(10_000)
+                .collect(Collectors.groupingBy(Call::domain, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
+    }
+
+    private static Scenario createScenario(String name, String description, Measurement measurement) {
+        return new Scenario(name, description, run -> measurement.execute(new Overload(run)));
+    }
+
+    private void flood(int factor, boolean oneOrigin) throws InterruptedException {
+        double capacityPerS = measureCapacity(oneOrigin);
+        long termSum = client.readTermSum();
+        ResourceUsage.Meter meter = new ResourceUsage.Meter(run.cluster.getManifest());
+        LongAdder confirmedCount = new LongAdder();
+        // The millions of 429s stay out of the history.
+        LoadClient floodClient =
+                run.adoptClient(new LoadClient(run.connection, RetryPolicy.createDefault(600_000), answer -> {
+                    if (answer.status() != 429) {
+                        run.history.accept(answer);
+                    }
+                }));
+        Background secondCustomer = startSecondCustomer(createFeeds(true));
+        Background flood = startLoad(
+                new LoadRun(
+                        floodClient,
+                        createFeeds(oneOrigin),
+                        answer -> confirmedCount.add(answer.isConfirmed() ? 1 : 0),
+                        _ -> {}),
+                factor * capacityPerS);
+        Thread.sleep(FLOOD_DURATION);
+        run.addFigure(
+                "goodput_percent",
+                Math.round(100.0 * confirmedCount.sum() / FLOOD_DURATION.toSeconds() / capacityPerS));
+        if (factor > MAX_DRAINED_FACTOR) {
+            flood.run.cancel();
+        }
+        flood.run.requestStop();
+        finishSecondCustomer(secondCustomer);
+        LoadReport report = checkReport("flood", flood.report.join());
+        floodClient.close();
+        run.addFigure("offered_per_s", report.sentCount() / FLOOD_DURATION.toSeconds());
+        run.addFigure("http_429", report.retries().overloaded());
+        run.addFigure(
+                "rss_mib", meter.finishMeasurement(report.confirmedCount()).residentMib());
+        if (factor > MAX_DRAINED_FACTOR) {
+            Thread.sleep(QUEUE_TIMEOUT);
+        } else {
+            run.addFigure("drained_goodput_percent", Math.round(100 * report.goodputPerS() / capacityPerS));
+        }
+        run.addFigure("p99_ms_after", sendNormalLoad(Duration.ofSeconds(1)));
+        requireNoElection(termSum);
+    }
+
+    private void sendBurst() throws InterruptedException {
+        double capacityPerS = measureCapacity(false);
+        long termSum = client.readTermSum();
+        Background secondCustomer = startSecondCustomer(createFeeds(true));
+        LoadReport report = checkReport(
+                "burst",
+                createRun(client, createFeeds(false)).runOpenLoop(10 * run.ratePerS, Duration.ofSeconds(1), run.seed));
+        finishSecondCustomer(secondCustomer);
+        run.addFigure("calls", report.sentCount());
+        run.addFigure("time_over_ideal", report.elapsedS() / Math.max(1, report.sentCount() / capacityPerS));
+        run.addFigure("http_429", report.retries().overloaded());
+        requireNoElection(termSum);
+    }
+
+    private void occupyCores() throws InterruptedException {
+        measureCapacity(false);
+        run.addFigure("p99_ms_before", sendNormalLoad(NORMAL_LOAD_DURATION));
+        long termSum = client.readTermSum();
+        List<Thread> threads = Stream.generate(() -> Thread.ofPlatform()
+                        .daemon()
+                        .start(() -> {
+                            while (!Thread.currentThread().isInterrupted()) {
+                                System.nanoTime();
+                            }
+                        }))
+                .limit(Runtime.getRuntime().availableProcessors() / 2)
+                .toList();
+        try {
+            run.addFigure("p99_ms", sendNormalLoad(NORMAL_LOAD_DURATION));
+        } finally {
+            threads.forEach(Thread::interrupt);
+        }
+        requireNoElection(termSum);
+    }
+
+    private void floodQuotes() throws IOException, InterruptedException {
+        measureCapacity(true);
+        Domain carrier = run.cluster.getManifest().domains().stream()
+                .filter(domain -> !domain.id().equals(busiestOrigin))
+                .max(Comparator.comparingLong(domain ->
+                        domain.sites().stream().filter(site -> !isSource(site)).count()))
+                .orElseThrow(() -> ScenarioException.createSkip("needs two domains"));
+        Supplier<Call> quoteFeeds = selectFeeds(carrier, true);
+        LoadClient quoteClient = run.openClient(ScenarioRun.RETRY_POLICY);
+        run.faults.killNodes(carrier.nodes());
+        for (int index = 0; index < QUOTE_CONCURRENCY; index++) {
+            repeatQuote(
+                    quoteClient,
+                    new Call(
+                            Call.Kind.QUOTE, busiestOrigin, "", quoteFeeds.get().body()));
+        }
+        Background secondCustomer = startSecondCustomer(selectFeeds(carrier, false));
+        Thread.sleep(NORMAL_LOAD_DURATION);
+        finishSecondCustomer(secondCustomer);
+        quoteClient.close();
+        run.healFaults();
+    }
+
+    private static void repeatQuote(LoadClient quoteClient, Call quote) {
+        quoteClient.sendCall(quote, _ -> repeatQuote(quoteClient, quote));
+    }
+
+    /** Returns the feeds of the busiest origin that end in {@code carrier}, or those that do not. */
+    private Supplier<Call> selectFeeds(Domain carrier, boolean endInCarrier) {
+        return Stream.generate(createFeeds(true))
+                .filter(call ->
+                        carrier.sites().stream().anyMatch(site -> call.body().contains('"' + site + '"'))
+                                == endInCarrier)
+                .iterator()::next;
+    }
+
+    /** Returns the rate of the second of two closed-loop runs. */
+    private double measureCapacity(boolean oneOrigin) throws InterruptedException {
+        long callCount = Math.round(run.ratePerS * 20);
+        createRun(client, createFeeds(oneOrigin)).runClosedLoop(callCount, CAPACITY_CONCURRENCY);
+        double capacityPerS = checkReport(
+                        "closed loop",
+                        createRun(client, createFeeds(oneOrigin)).runClosedLoop(callCount, CAPACITY_CONCURRENCY))
+                .goodputPerS();
+        run.addFigure("capacity_per_s", Math.round(capacityPerS));
+        return capacityPerS;
+    }
+
+    /** Returns the p99 in milliseconds. */
+    private long sendNormalLoad(Duration duration) throws InterruptedException {
+        LoadReport report = createRun(client, createFeeds(false)).runOpenLoop(run.ratePerS, duration, run.seed);
+        return Math.round(checkReport("normal load", report).latency().p99Ms());
+    }
+
+    private Background startSecondCustomer(Supplier<Call> feeds) throws InterruptedException {
+        return startLoad(createRun(run.openClientOfNewCustomer(busiestOrigin), feeds), SECOND_CUSTOMER_RATE_PER_S);
+    }
+
+    private void finishSecondCustomer(Background secondCustomer) {
+        secondCustomer.run.requestStop();
+        LoadReport.Percentiles latency =
+                checkReport("second customer", secondCustomer.report.join()).latency();
+        run.addFigure("second_customer_p50_ms", Math.round(latency.p50Ms()));
+        run.addFigure("second_customer_p99_ms", Math.round(latency.p99Ms()));
+    }
+
+    private Background startLoad(LoadRun load, double ratePerS) {
+        return new Background(load, run.startInBackground(load, ratePerS));
+    }
+
+    private static LoadRun createRun(LoadClient sender, Supplier<Call> calls) {
+        return new LoadRun(sender, calls, _ -> {}, _ -> {});
+    }
+
+    private FeedGenerator createFeeds(boolean oneOrigin) {
+        ClusterManifest manifest = run.cluster.getManifest();
+        List<Domain> domains = manifest.domains().stream()
+                .map(domain -> !oneOrigin || domain.id().equals(busiestOrigin) ? domain : removeSources(domain))
+                .toList();
+        return new FeedGenerator(
+                new ClusterManifest(ClusterManifest.FORMAT_VERSION, domains),
+                new FeedGenerator.Options(run.seed, false, BANDWIDTH_SCALE, null, 0));
+    }
+
+    private static Domain removeSources(Domain domain) {
+        List<String> sites =
+                domain.sites().stream().filter(site -> !isSource(site)).toList();
+        return new Domain(
+                domain.id(), domain.caFile(), domain.operatorToken(), domain.customerTokens(), sites, domain.nodes());
+    }
+
+    private static boolean isSource(String site) {
+        return site.startsWith("stadium-");
+    }
+
+    private LoadReport checkReport(String name, LoadReport report) {
+        run.requireCondition(report.refusals().isEmpty(), "the " + name + " had refusals: " + report.refusals());
+        run.requireCondition(report.errors().isEmpty(), "the " + name + " had errors: " + report.errors());
+        return report;
+    }
+
+    private void requireNoElection(long earlierTermSum) {
+        long electionCount = client.readTermSum() - earlierTermSum;
+        run.requireCondition(electionCount == 0, "the load caused " + electionCount + " elections");
+    }
+}
