@@ -32,7 +32,7 @@ record CommitHandler(
     void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
         Participation participation = participations.find(local.key());
         if (participation != null && participation.isHolding()) {
-            if (offers.getFirst().getMac() != signer.computeMac(participation.hold, offers.subList(1, offers.size()))) {
+            if (!isOwnVote(participation, offers)) {
                 sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
@@ -102,6 +102,13 @@ record CommitHandler(
             participations.remove(local);
             participation.entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
         }
+    }
+
+    /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
+    private boolean isOwnVote(Participation participation, List<Offer> offers) {
+        return participation.vote.equals(offers)
+                || offers.getFirst().getMac()
+                        == signer.computeMac(participation.hold, offers.subList(1, offers.size()));
     }
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */

@@ -88,16 +88,17 @@ final class HoldHandler {
         }
     }
 
-    void sendHeld(LocalAttempt local, Hold hold, List<Offer> downstreamOffers) {
+    /** Returns the offers that it has sent. */
+    List<Offer> sendHeld(LocalAttempt local, Hold hold, List<Offer> downstreamOffers) {
         Offer offer = hold.getOffer().toBuilder()
                 .setMac(signer.computeMac(hold, downstreamOffers))
                 .build();
-        sender.sendUpstream(
-                local,
-                createSignal(Signal.Type.HELD, local)
-                        .addOffers(offer)
-                        .addAllOffers(downstreamOffers)
-                        .build());
+        Signal held = createSignal(Signal.Type.HELD, local)
+                .addOffers(offer)
+                .addAllOffers(downstreamOffers)
+                .build();
+        sender.sendUpstream(local, held);
+        return held.getOffersList();
     }
 
     /** Rule 1: the hold stays until the origin aborts. */
@@ -204,7 +205,7 @@ final class HoldHandler {
         }
         if (refusal == null) {
             participation.revocable = false;
-            sendHeld(participation.local, participation.hold, downstreamOffers);
+            participation.vote = sendHeld(participation.local, participation.hold, downstreamOffers);
         } else {
             sender.sendUpstream(participation.local, Signal.Type.REFUSED, refusal);
         }

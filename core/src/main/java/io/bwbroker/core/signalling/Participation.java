@@ -19,6 +19,9 @@ final class Participation {
     /** The entry with this domain's latest record for the attempt. */
     PendingEntry entry;
 
+    /** The offers of the last {@code HELD} from this leader. */
+    List<Offer> vote = List.of();
+
     /** Non-null once the commit record is appended. */
     @Nullable
     List<Offer> downstreamOffers;

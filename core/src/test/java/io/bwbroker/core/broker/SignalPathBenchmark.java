@@ -9,7 +9,7 @@ import io.bwbroker.core.broker.warmup.SampleConfigs;
 import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.signalling.SignalDecoder;
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
@@ -17,12 +17,15 @@ import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.proto.SignalBatch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -41,6 +44,8 @@ public final class SignalPathBenchmark {
 
     private record Frame(String senderId, byte[] payload) {}
 
+    private record Session(Leader receiver, SignalCodec codec, List<Signal> outbox) {}
+
     private final Map<String, Leader> leaders = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private final byte[] evictionBuffer;
@@ -53,6 +58,8 @@ public final class SignalPathBenchmark {
         for (DomainDescriptor descriptor : directory.getDomainsList()) {
             leaders.put(descriptor.getId(), new Leader(descriptor, directory));
         }
+        leaders.forEach(
+                (id, leader) -> new Topology(directory).getNeighbours(id).forEach(leader::openSession));
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -116,7 +123,7 @@ public final class SignalPathBenchmark {
         private final String domainId;
         private final Broker broker;
         private final Deque<Frame> inbox = new ArrayDeque<>();
-        private final Map<String, SignalBatch.Builder> outboxes = new LinkedHashMap<>();
+        private final Map<String, Session> sessions = new LinkedHashMap<>();
         private final long startNs = System.nanoTime();
         private int dueRequestCount;
         private long elapsedNs;
@@ -132,7 +139,6 @@ public final class SignalPathBenchmark {
                     .addRefundTiers(RefundTier.newBuilder().setMinNoticeS(3600).setRefundPercent(100));
             broker = new Broker(domainId, config::build, new DiscardingStore(), this, BrokerOptions.DEFAULT);
             broker.onLeadershipGained(1);
-            new Topology(directory).getNeighbours(domainId).forEach(broker::onNeighbourConnected);
         }
 
         void resetCounters() {
@@ -170,17 +176,28 @@ public final class SignalPathBenchmark {
                 reserve();
             }
             for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
-                for (Signal signal : SignalDecoder.decodeSignals(frame.payload)) {
+                for (Signal signal : getSession(frame.senderId).codec.decodeSignals(frame.payload)) {
                     broker.onSignal(frame.senderId, signal);
                 }
             }
             broker.runTimers();
-            for (Map.Entry<String, SignalBatch.Builder> outbox : outboxes.entrySet()) {
-                byte[] payload = outbox.getValue().build().toByteArray();
-                sentBytes += payload.length;
-                getLeader(outbox.getKey()).inbox.add(new Frame(domainId, payload));
+            for (Session session : sessions.values()) {
+                if (!session.outbox.isEmpty()) {
+                    ByteBuffer payload = session.codec.encodeSignals(session.outbox);
+                    session.outbox.clear();
+                    sentBytes += payload.limit();
+                    session.receiver.inbox.add(new Frame(domainId, Arrays.copyOf(payload.array(), payload.limit())));
+                }
             }
-            outboxes.clear();
+        }
+
+        private Session getSession(String neighbourId) {
+            return Objects.requireNonNull(sessions.get(neighbourId));
+        }
+
+        void openSession(String neighbourId) {
+            sessions.put(neighbourId, new Session(getLeader(neighbourId), new SignalCodec(), new ArrayList<>()));
+            broker.onNeighbourConnected(neighbourId);
         }
 
         private void reserve() {
@@ -188,8 +205,8 @@ public final class SignalPathBenchmark {
                     .setSource("site-a")
                     .setDestination("site-e")
                     .setMbps(random.nextInt(1, 50))
-                    .setStartS(START_S + random.nextInt(3600, 14 * 86_400))
-                    .setDurationS(random.nextInt(600, 4 * 3600))
+                    .setStartS(START_S + 300L * random.nextInt(12, 300))
+                    .setDurationS(300L * random.nextInt(2, 48))
                     .build();
             broker.reserve("sports-broadcaster", "kickoff-" + random.nextLong(1L << 62), request, reply -> {
                 if (reply instanceof Reply.Success<Reservation>(Reservation reservation)
@@ -211,7 +228,7 @@ public final class SignalPathBenchmark {
 
         @Override
         public void sendSignal(String receiverId, Signal signal) {
-            outboxes.computeIfAbsent(receiverId, _ -> SignalBatch.newBuilder()).addSignals(signal);
+            getSession(receiverId).outbox.add(signal);
         }
     }
 }

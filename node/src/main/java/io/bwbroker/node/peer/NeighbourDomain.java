@@ -3,7 +3,7 @@ package io.bwbroker.node.peer;
 import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.signalling.SignalDecoder;
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.NeighbourConnection.Status;
 import io.bwbroker.node.security.PeerName;
@@ -49,7 +49,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** A follower probes about this many times per tick interval. */
     private static final int PROBES_PER_TICK = 5;
 
-    private record Session(PeerConnection connection, SignalWriter signals, RequestExchange requests) {}
+    private record Session(
+            PeerConnection connection, SignalCodec codec, SignalWriter signals, RequestExchange requests) {}
 
     private final String domainId;
     private final Connector connector;
@@ -196,7 +197,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         switch (type) {
             case HEARTBEAT -> {}
             case SIGNALS -> {
-                for (Signal signal : SignalDecoder.decodeSignals(payload)) {
+                for (Signal signal : session.codec().decodeSignals(payload)) {
                     owner.getListener().onSignal(domainId, signal);
                 }
             }
@@ -228,9 +229,11 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         }
         if (session == null && selected != null && selected.getRemoteStatus().selectedTerm() == owner.getLeaderTerm()) {
             PeerConnection connection = selected.getConnection();
+            SignalCodec codec = new SignalCodec();
             session = new Session(
                     connection,
-                    new SignalWriter(connection),
+                    codec,
+                    new SignalWriter(connection, codec),
                     new RequestExchange(domainId, connection, this::handleRequest));
             reportedTerm = owner.getLeaderTerm();
             owner.getListener().onNeighbourConnected(domainId);

@@ -1,23 +1,23 @@
 package io.bwbroker.node.peer;
 
-import com.google.protobuf.CodedOutputStream;
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.proto.SignalBatch;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects the signals of one session and writes them as one {@link SignalBatch}. */
+/** Collects the signals of one session and writes them as one frame. */
 final class SignalWriter {
     static final int MAX_BATCH_BYTES = 256 << 10;
 
+    private static final int MAX_SIGNAL_BYTES = MAX_BATCH_BYTES - SignalCodec.MAX_HEADER_BYTES;
+
     private final PeerConnection connection;
+    private final SignalCodec codec;
     private final List<Signal> signals = new ArrayList<>();
     private int batchBytes;
 
-    SignalWriter(PeerConnection connection) {
+    SignalWriter(PeerConnection connection, SignalCodec codec) {
+        this.codec = codec;
         this.connection = connection;
     }
 
@@ -27,36 +27,23 @@ final class SignalWriter {
 
     /** Drops a signal that exceeds a frame. Only a relayed signal that a neighbour inflated can be that large. */
     void addSignal(Signal signal) {
-        int signalBytes = CodedOutputStream.computeMessageSize(SignalBatch.SIGNALS_FIELD_NUMBER, signal);
-        if (signalBytes > MAX_BATCH_BYTES) {
+        int signalBytes = SignalCodec.getMaxBytes(signal);
+        if (signalBytes > MAX_SIGNAL_BYTES) {
             return;
         }
-        if (batchBytes + signalBytes > MAX_BATCH_BYTES) {
+        if (batchBytes + signalBytes > MAX_SIGNAL_BYTES) {
             flush();
         }
         signals.add(signal);
         batchBytes += signalBytes;
     }
 
-    /** Drops the batch if the connection is congested. */
+    /** Drops the batch if the connection is congested, before the codec has numbered any of it. */
     void flush() {
         if (!signals.isEmpty() && !connection.isCongested()) {
-            connection.sendFrame(FrameType.SIGNALS, ByteBuffer.wrap(serializeBatch()));
+            connection.sendFrame(FrameType.SIGNALS, codec.encodeSignals(signals));
         }
         signals.clear();
         batchBytes = 0;
-    }
-
-    private byte[] serializeBatch() {
-        byte[] batch = new byte[batchBytes];
-        CodedOutputStream output = CodedOutputStream.newInstance(batch);
-        try {
-            for (Signal signal : signals) {
-                output.writeMessage(SignalBatch.SIGNALS_FIELD_NUMBER, signal);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("the signals do not fit batchBytes=" + batchBytes, e);
-        }
-        return batch;
     }
 }

@@ -11,9 +11,8 @@ import static io.bwbroker.proto.Signal.Type.REFUSED;
 import static io.bwbroker.proto.Signal.Type.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.signalling.SignalDecoder;
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -25,6 +24,7 @@ import io.bwbroker.proto.SignalBatch;
 import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -221,10 +221,10 @@ class LyingNeighbourTest {
     }
 
     @Test
-    void cannotLogUnknownFields() throws InvalidProtocolBufferException {
+    void cannotLogUnknownFields() throws IOException {
         Signal held = createHeldWithUnknownFields();
-        sendLie(SignalDecoder.decodeSignals(
-                        SignalBatch.newBuilder().addSignals(held).build().toByteArray())
+        sendLie(new SignalCodec()
+                .decodeSignals(SignalBatch.newBuilder().addSignals(held).build().toByteArray())
                 .getFirst());
 
         assertThat(scenario.getModel("d1").findSegment(held.getAttempt()).getDownstreamOffersList())

@@ -9,7 +9,7 @@ import com.google.protobuf.Message;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.signalling.SignalDecoder;
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -21,6 +21,7 @@ import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -136,10 +137,11 @@ class SignalFuzzTest {
     /** Takes the way of a node, so that what reaches the log and the followers' replay came from a frame. */
     private static Signal decodeFrame(Signal signal) {
         try {
-            return SignalDecoder.decodeSignals(
+            return new SignalCodec()
+                    .decodeSignals(
                             SignalBatch.newBuilder().addSignals(signal).build().toByteArray())
                     .getFirst();
-        } catch (InvalidProtocolBufferException e) {
+        } catch (IOException e) {
             return Signal.getDefaultInstance();
         }
     }
