@@ -15,6 +15,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.InstantSource;
@@ -68,6 +69,7 @@ class ArchitectureTest {
         return type.getPackageName().replaceFirst("^io\\.bwbroker\\.", "");
     }
 
+    /** Protobuf's streams declare {@link IOException} also when they work on an array. */
     @Test
     void coreUsesNoIo() {
         noClasses()
@@ -80,7 +82,7 @@ class ArchitectureTest {
                                 "java.nio.file..",
                                 "java.nio.channels..",
                                 "java.util.logging..")
-                        .and(not(belongToAnyOf(UncheckedIOException.class))))
+                        .and(not(belongToAnyOf(IOException.class, UncheckedIOException.class))))
                 .check(PRODUCTION_CLASSES);
     }
 

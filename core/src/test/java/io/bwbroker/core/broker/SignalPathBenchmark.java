@@ -137,7 +137,12 @@ public final class SignalPathBenchmark {
             config.getCapacitiesBuilderList().forEach(link -> link.setCapacityMbps(100_000_000));
             config.getTermsBuilder()
                     .addRefundTiers(RefundTier.newBuilder().setMinNoticeS(3600).setRefundPercent(100));
-            broker = new Broker(domainId, config::build, new DiscardingStore(), this, BrokerOptions.DEFAULT);
+            broker = new Broker(
+                    domainId,
+                    config::build,
+                    new DiscardingStore(),
+                    this,
+                    BrokerOptions.DEFAULT.withMaxLiveReservations(Integer.MAX_VALUE));
             broker.onLeadershipGained(1);
         }
 

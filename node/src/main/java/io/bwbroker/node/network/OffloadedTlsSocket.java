@@ -54,20 +54,20 @@ final class OffloadedTlsSocket extends TlsSocket {
     @Override
     public void write(byte[] header, ByteBuffer payload) {
         ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).put(payload.duplicate());
-        write(header, copy.capacity(), copy::flip);
+        write(header.clone(), copy.capacity(), copy::flip);
     }
 
     @Override
-    public void write(byte[] header, int payloadBytes, Supplier<ByteBuffer> encoder) {
-        byte[] headerCopy = header.clone();
-        unwrittenBytes.addAndGet(payloadBytes);
+    public void write(byte[] header, int estimatedBytes, Supplier<ByteBuffer> encoder) {
+
+        unwrittenBytes.addAndGet(estimatedBytes);
         ioLoop.execute(() -> {
             try {
-                socket.write(headerCopy, encoder.get());
+                socket.write(header, encoder.get());
             } catch (RuntimeException e) {
                 socket.fail(e);
             }
-            unwrittenBytes.addAndGet(-payloadBytes);
+            unwrittenBytes.addAndGet(-estimatedBytes);
         });
     }
 

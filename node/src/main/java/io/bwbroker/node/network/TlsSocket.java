@@ -41,8 +41,8 @@ public abstract sealed class TlsSocket permits DirectTlsSocket, OffloadedTlsSock
      */
     public abstract void write(byte[] header, ByteBuffer payload);
 
-    /** As {@link #write(byte[], ByteBuffer)}, but {@code encoder} creates the payload on the I/O thread. */
-    public void write(byte[] header, int payloadBytes, Supplier<ByteBuffer> encoder) {
+    /** {@code encoder} creates the payload on the I/O thread, and may fill {@code header}, which the caller must not reuse. */
+    public void write(byte[] header, int estimatedBytes, Supplier<ByteBuffer> encoder) {
         write(header, encoder.get());
     }
 

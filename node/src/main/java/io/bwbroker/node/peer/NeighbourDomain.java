@@ -3,7 +3,6 @@ package io.bwbroker.node.peer;
 import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.NeighbourConnection.Status;
 import io.bwbroker.node.security.PeerName;
@@ -49,8 +48,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** A follower probes about this many times per tick interval. */
     private static final int PROBES_PER_TICK = 5;
 
-    private record Session(
-            PeerConnection connection, SignalCodec codec, SignalWriter signals, RequestExchange requests) {}
+    private record Session(PeerConnection connection, SignalWriter signals, RequestExchange requests) {}
 
     private final String domainId;
     private final Connector connector;
@@ -184,26 +182,46 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     }
 
     @Override
+    public PeerEndpoint.FrameTask decodeFrame(PeerConnection peerConnection, FrameType type, byte[] payload)
+            throws IOException {
+        if (type != FrameType.SIGNALS) {
+            return () -> onFrame(peerConnection, type, payload);
+        }
+        List<Signal> signals = peerConnection.getSignalCodec().decodeSignals(payload);
+        return () -> {
+            acceptSessionFrame(peerConnection, type);
+            for (int i = 0; i < signals.size(); i++) {
+                owner.getListener().onSignal(domainId, signals.get(i));
+            }
+        };
+    }
+
+    @Override
     public void onFrame(PeerConnection peerConnection, FrameType type, byte[] payload) throws IOException {
-        NeighbourConnection connection = Objects.requireNonNull(connections.get(peerConnection));
-        connection.recordFrame();
         if (type == FrameType.STATUS) {
-            handleStatus(connection, Status.decode(ByteBuffer.wrap(payload)));
+            handleStatus(recordFrame(peerConnection), Status.decode(ByteBuffer.wrap(payload)));
             return;
         }
+        Session current = acceptSessionFrame(peerConnection, type);
+        switch (type) {
+            case HEARTBEAT -> {}
+            case REQUEST, RESPONSE, FAILURE -> current.requests().handleChunk(type, ByteBuffer.wrap(payload));
+            default -> throw new ProtocolException(type + " frame on a connection between neighbours");
+        }
+    }
+
+    private NeighbourConnection recordFrame(PeerConnection peerConnection) {
+        NeighbourConnection connection = Objects.requireNonNull(connections.get(peerConnection));
+        connection.recordFrame();
+        return connection;
+    }
+
+    private Session acceptSessionFrame(PeerConnection peerConnection, FrameType type) throws ProtocolException {
+        recordFrame(peerConnection);
         if (session == null || session.connection() != peerConnection) {
             throw new ProtocolException(type + " frame outside a session");
         }
-        switch (type) {
-            case HEARTBEAT -> {}
-            case SIGNALS -> {
-                for (Signal signal : session.codec().decodeSignals(payload)) {
-                    owner.getListener().onSignal(domainId, signal);
-                }
-            }
-            case REQUEST, RESPONSE, FAILURE -> session.requests().handleChunk(type, ByteBuffer.wrap(payload));
-            default -> throw new ProtocolException(type + " frame on a connection between neighbours");
-        }
+        return session;
     }
 
     private void handleStatus(NeighbourConnection connection, Status status) {
@@ -229,11 +247,10 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         }
         if (session == null && selected != null && selected.getRemoteStatus().selectedTerm() == owner.getLeaderTerm()) {
             PeerConnection connection = selected.getConnection();
-            SignalCodec codec = new SignalCodec();
+
             session = new Session(
                     connection,
-                    codec,
-                    new SignalWriter(connection, codec),
+                    new SignalWriter(connection),
                     new RequestExchange(domainId, connection, this::handleRequest));
             reportedTerm = owner.getLeaderTerm();
             owner.getListener().onNeighbourConnected(domainId);

@@ -1,5 +1,6 @@
 package io.bwbroker.node.peer;
 
+import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.node.network.Channels;
 import io.bwbroker.node.network.TlsSocket;
 import io.netty.channel.Channel;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sending side of an authenticated connection. No method calls a listener. */
 final class PeerConnection {
@@ -16,6 +18,7 @@ final class PeerConnection {
     private final X509Certificate certificate;
     private final long openTimeNs;
     private final int maxBufferedBytes;
+    private @Nullable SignalCodec signalCodec;
 
     /** The connection is closed when a frame is sent while more than {@code maxBufferedBytes} are unwritten. */
     PeerConnection(
@@ -51,16 +54,32 @@ final class PeerConnection {
 
     /** Writes the remaining bytes of {@code payload} to the socket at once, without modifying or retaining it. */
     void sendFrame(FrameType type, ByteBuffer payload) {
-        if (prepareHeader(type, payload.remaining())) {
-            socket.write(header, payload);
+        if (closeIfAboveLimit()) {
+            return;
         }
+        writeHeader(header, type, payload.remaining());
+        socket.write(header, payload);
     }
 
-    /** {@code encoder} runs on the I/O thread, and returns {@code payloadBytes} bytes. */
-    void sendFrame(FrameType type, int payloadBytes, Supplier<ByteBuffer> encoder) {
-        if (prepareHeader(type, payloadBytes)) {
-            socket.write(header, payloadBytes, encoder);
+    /** {@code encoder} runs on the I/O thread. {@code estimatedBytes} count toward the buffer limit until then. */
+    void sendFrame(FrameType type, int estimatedBytes, Supplier<ByteBuffer> encoder) {
+        if (closeIfAboveLimit()) {
+            return;
         }
+        byte[] frameHeader = new byte[header.length];
+        socket.write(frameHeader, estimatedBytes, () -> {
+            ByteBuffer payload = encoder.get();
+            writeHeader(frameHeader, type, payload.remaining());
+            return payload;
+        });
+    }
+
+    /** Only for the I/O thread. A connection carries at most one session. */
+    SignalCodec getSignalCodec() {
+        if (signalCodec == null) {
+            signalCodec = new SignalCodec();
+        }
+        return signalCodec;
     }
 
     /** Is called on the I/O thread while it decodes a frame. */
@@ -68,17 +87,19 @@ final class PeerConnection {
         socket.runOnChannelLoop(task);
     }
 
-    /** Closes the connection and returns false if it is above its buffer limit. */
-    private boolean prepareHeader(FrameType type, int payloadBytes) {
-        if (socket.getQueuedBytes() > maxBufferedBytes) {
+    private boolean closeIfAboveLimit() {
+        boolean aboveLimit = socket.getQueuedBytes() > maxBufferedBytes;
+        if (aboveLimit) {
             close();
-            return false;
         }
+        return aboveLimit;
+    }
+
+    private static void writeHeader(byte[] target, FrameType type, int payloadBytes) {
         for (int index = 0; index < Integer.BYTES; index++) {
-            header[index] = (byte) (payloadBytes >>> (Byte.SIZE * (Integer.BYTES - 1 - index)));
+            target[index] = (byte) (payloadBytes >>> (Byte.SIZE * (Integer.BYTES - 1 - index)));
         }
-        header[Integer.BYTES] = (byte) type.getCode();
-        return true;
+        target[Integer.BYTES] = (byte) type.getCode();
     }
 
     /** Runs {@code task} once the kernel has accepted all earlier frames. At most one task may wait. */

@@ -12,12 +12,11 @@ final class SignalWriter {
     private static final int MAX_SIGNAL_BYTES = MAX_BATCH_BYTES - SignalCodec.MAX_HEADER_BYTES;
 
     private final PeerConnection connection;
-    private final SignalCodec codec;
-    private final List<Signal> signals = new ArrayList<>();
+
+    private List<Signal> signals = new ArrayList<>();
     private int batchBytes;
 
-    SignalWriter(PeerConnection connection, SignalCodec codec) {
-        this.codec = codec;
+    SignalWriter(PeerConnection connection) {
         this.connection = connection;
     }
 
@@ -40,10 +39,14 @@ final class SignalWriter {
 
     /** Drops the batch if the connection is congested, before the codec has numbered any of it. */
     void flush() {
-        if (!signals.isEmpty() && !connection.isCongested()) {
-            connection.sendFrame(FrameType.SIGNALS, codec.encodeSignals(signals));
+        List<Signal> batch = signals;
+        signals = new ArrayList<>();
+        if (!batch.isEmpty() && !connection.isCongested()) {
+            connection.sendFrame(
+                    FrameType.SIGNALS,
+                    batchBytes,
+                    () -> connection.getSignalCodec().encodeSignals(batch));
         }
-        signals.clear();
         batchBytes = 0;
     }
 }
