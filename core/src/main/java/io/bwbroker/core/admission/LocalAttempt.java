@@ -137,7 +137,20 @@ public final class LocalAttempt {
                 .setMbps(attempt.getMbps())
                 .setStartS(attempt.getStartS())
                 .setEndS(attempt.getEndS())
-                .setUpstreamDomain(getUpstreamDomain());
+                .setUpstreamDomain(getUpstreamDomain())
+                .setIngress(getIngress())
+                .setEgress(getEgress())
+                .setAttemptTerm(attempt.getTerm())
+                .setAttemptSequence(attempt.getSequence());
+    }
+
+    /** Returns the link or site on which the path enters this domain. */
+    public String getIngress() {
+        return isOrigin() ? attempt.getSource() : attempt.getLinks(index - 1);
+    }
+
+    public String getEgress() {
+        return isLast() ? attempt.getDestination() : attempt.getLinks(index);
     }
 
     public String getReservationId() {

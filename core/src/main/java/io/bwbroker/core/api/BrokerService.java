@@ -3,9 +3,15 @@ package io.bwbroker.core.api;
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.proto.WriteOffResult;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +47,22 @@ public interface BrokerService {
 
     /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
     void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
+
+    /** Replies with the events after {@code afterSeq} of a customer, or of the operators if {@code feed} is empty. It waits for one, for at most 3 s. */
+    void listEvents(String feed, long afterSeq, long waitMs, Consumer<Reply<List<Event>>> callback);
+
+    /** Accepts {@code outage}, which has no serial, whatever is booked. */
+    void putOutage(String actor, Outage outage, Consumer<Reply<OutageStatus>> callback);
+
+    void getOutage(String id, Consumer<Reply<OutageStatus>> callback);
+
+    void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback);
+
+    /** Replies once every domain has released the reservation, or with an incomplete termination after 3 s. */
+    void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback);
+
+    /** Ends the holds and allocations that depend on a neighbour that is not connected. */
+    void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback);
 
     /** Replies with the progress of the recovery from a restore or a rollback. */
     void getRecovery(Consumer<Reply<RecoveryReport>> callback);

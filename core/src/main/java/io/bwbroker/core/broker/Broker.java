@@ -5,18 +5,24 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.disruption.NoticeSender;
+import io.bwbroker.core.disruption.OutageHandler;
+import io.bwbroker.core.disruption.TerminationHandler;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
 import io.bwbroker.core.origin.Calls;
 import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
+import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.signalling.Participant;
@@ -29,11 +35,16 @@ import io.bwbroker.core.state.StateView;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.proto.WriteOffResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,7 +69,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             Participant participant,
             CustomerHandler customers,
             GroupHandler groups,
-            OperatorHandler operators) {}
+            OperatorHandler operators,
+            NoticeSender notices,
+            OutageHandler outages,
+            TerminationHandler terminations,
+            EventFeeds feeds) {}
 
     /** How long a new leader waits for the evidence of a neighbour. The standby connections of a failover need one round trip. */
     private static final long WITNESS_TIMEOUT_MS = 300;
@@ -123,7 +138,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onLeadershipGained(int term) {
-        LeaderLog log = new LeaderLog(state, store);
+        LeaderLog log = new LeaderLog(state, store, environment::getDomainTimeMs);
         boolean starting = environment.getMonotonicMs() - startMs < STARTUP_PERIOD_MS;
         long witnessTimeoutMs = starting ? STARTUP_WITNESS_TIMEOUT_MS : WITNESS_TIMEOUT_MS;
         connectedNeighbours.clear();
@@ -164,6 +179,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         RollbackGuard guard = new RollbackGuard(context, this::restartHandlers);
         Coordinator coordinator = guard.getCoordinator();
         CustomerHandler customers = new CustomerHandler(context, coordinator);
+        NoticeSender notices = new NoticeSender(
+                context, new DisruptionRecorder(context, coordinator, guard::isOperating), guard::isOperating);
+        TerminationHandler terminations = new TerminationHandler(context, coordinator.getParticipant(), notices);
         leadership = new Leadership(
                 context,
                 new Calls(context),
@@ -171,7 +189,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 coordinator.getParticipant(),
                 customers,
                 new GroupHandler(context, coordinator, customers),
-                new OperatorHandler(context));
+                new OperatorHandler(context, terminations),
+                notices,
+                new OutageHandler(context, notices),
+                terminations,
+                new EventFeeds(context));
         runAsLeader(leader -> {
             leader.context.clockGuard().start();
             leader.guard.start(witnessTimeoutMs);
@@ -183,6 +205,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         Leadership lost = leadership;
         if (lost != null) {
             leadership = null;
+            state.getEvents().setListener(_ -> {});
             lost.context.log().rollBack();
             lost.calls.failAll();
         }
@@ -221,7 +244,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         // The hottest call, so it allocates no lambda for runAsLeader.
         Leadership leader = leadership;
         if (leader != null) {
-            if (signal.getBorderMessage().isEmpty()) {
+            if (signal.getType() == Signal.Type.DISRUPTED || signal.getType() == Signal.Type.NOTED) {
+                leader.notices.onSignal(neighbourId, signal);
+            } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);
             } else {
                 leader.guard.onBorderMessage(neighbourId, signal);
@@ -302,6 +327,49 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
         handleWitnessedCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+    }
+
+    @Override
+    public void listEvents(String feed, long afterSeq, long waitMs, Consumer<Reply<List<Event>>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> leader.feeds.listEvents(feed, afterSeq, waitMs, call));
+    }
+
+    @Override
+    public void putOutage(String actor, Outage outage, Consumer<Reply<OutageStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> leader.outages.putOutage(actor, outage, call));
+    }
+
+    @Override
+    public void getOutage(String id, Consumer<Reply<OutageStatus>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> leader.outages.getOutage(id, call));
+    }
+
+    @Override
+    public void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> leader.outages.withdrawOutage(actor, id, call));
+    }
+
+    @Override
+    public void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            leader.terminations.terminate(actor, reservationId, reason, call);
+        });
+    }
+
+    @Override
+    public void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            Identifiers.checkName("neighbour", neighbourId);
+            if (connectedNeighbours.contains(neighbourId)) {
+                throw new InvalidInputException(
+                        Reply.Kind.CONFLICT,
+                        "neighbour",
+                        neighbourId + " is connected; terminate its reservations instead");
+            }
+            leader.terminations.writeOff(actor, neighbourId, reason, call);
+        });
     }
 
     @Override

@@ -4,42 +4,30 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.config.ConfigValidator;
+import io.bwbroker.core.disruption.TerminationHandler;
 import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.ConfigChange;
-import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.MaintenanceWindow;
-import java.time.Instant;
-import java.util.Locale;
 
 /** Appends what is not signalling: changes of configuration and documents. */
-record OperatorHandler(LeaderContext context) {
+record OperatorHandler(LeaderContext context, TerminationHandler terminations) {
 
     void changeConfig(String actor, ConfigChange change, Call<DomainConfig> call) {
-        DomainConfig changed = ConfigValidator.validateChange(
-                context.domainId(), context.getConfig().getMessage(), change);
-        if (change.hasSetCapacity()) {
-            checkLoad(change.getSetCapacity().getId(), change.getSetCapacity().getCapacityMbps(), 0, Long.MAX_VALUE);
-        } else if (change.hasPutMaintenanceWindow()) {
-            MaintenanceWindow window = change.getPutMaintenanceWindow();
-            checkLoad(window.getLink(), window.getCapacityMbps(), window.getStartS(), window.getEndS());
+        if (change.hasRemoveDescriptor()) {
+            terminations.listBorderHolds(
+                    change.getRemoveDescriptor(),
+                    allocations -> call.runHandler(() -> {
+                        checkBorderUnused(change.getRemoveDescriptor(), allocations.size());
+                        appendChange(actor, change, call);
+                    }));
+        } else {
+            appendChange(actor, change, call);
         }
-        context.log()
-                .append(LogRecord.newBuilder()
-                        .setConfigChange(ConfigChangeEntry.newBuilder()
-                                .setSeq(context.state().getHeader().getConfigChangeCount() + 1)
-                                .setActor(actor)
-                                .setChange(change)
-                                .setTimeMs(context.getTimeMs())))
-                .afterCommit(() -> {
-                    String kind = change.getChangeCase().name().toLowerCase(Locale.ROOT);
-                    context.environment().logEvent("config_changed", "", kind + " by " + actor);
-                    call.succeed(changed);
-                });
     }
 
     void storeDocument(String name, ByteString content, Call<Boolean> call) {
@@ -54,17 +42,25 @@ record OperatorHandler(LeaderContext context) {
                 .afterCommit(() -> call.succeed(true));
     }
 
-    private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {
-        long fromS = Math.max(startS, context.clockGuard().getPastEndS());
-        long peakMbps = fromS < endS
-                ? context.state().getLinks().getCalendar(linkId).getTotal().getPeak(fromS, endS)
-                : 0;
-        if (peakMbps > capacityMbps) {
+    private void appendChange(String actor, ConfigChange change, Call<DomainConfig> call) {
+        PendingEntry entry = ConfigChanges.append(context, actor, change);
+        DomainConfig changed = context.getConfig().getMessage();
+        entry.afterCommit(() -> call.succeed(changed));
+    }
+
+    /** Without the descriptor there is no session, so nothing on the border could be released. */
+    private void checkBorderUnused(String neighbourId, int allocationCount) {
+        long count = allocationCount
+                + context.state().getHolds().getHolds().stream()
+                        .filter(hold -> hold.getUpstreamDomain().equals(neighbourId)
+                                || hold.getDownstreamDomain().equals(neighbourId))
+                        .count();
+        if (count > 0) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
-                    "capacity_mbps",
-                    capacityMbps + " is below the " + peakMbps + " Mbps that are committed or held on " + linkId
-                            + " after " + Instant.ofEpochSecond(fromS));
+                    "id",
+                    count + " allocations and holds cross the border with " + neighbourId
+                            + "; terminate them, or write the neighbour off");
         }
     }
 }

@@ -9,9 +9,11 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.proto.Outage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -108,6 +110,36 @@ public final class ConfigEditor {
             case SET_CA_CERTIFICATES ->
                 own.clearCaCertificates()
                         .addAllCaCertificates(change.getSetCaCertificates().getCertificatesList());
+            case PUT_OUTAGE ->
+                result.clearOutages()
+                        .addAllOutages(putElement(
+                                config.getOutagesList(),
+                                outage -> Long.toString(outage.getSerial()),
+                                change.getPutOutage()));
+            case REMOVE_OUTAGE ->
+                result.clearOutages()
+                        .addAllOutages(Iterables.filter(
+                                config.getOutagesList(), outage -> outage.getSerial() != change.getRemoveOutage()));
+            case REMOVE_LINK -> {
+                own.removeLinks(getIndex("link", own.getLinksList(), Link::getId, change.getRemoveLink()));
+                removeCapacity(result, config, change.getRemoveLink());
+            }
+            case REMOVE_SITE -> {
+                List<String> sites = new ArrayList<>(own.getSitesList());
+                sites.remove(getIndex("site", sites, Function.identity(), change.getRemoveSite()));
+                own.clearSites().addAllSites(sites);
+                removeCapacity(result, config, change.getRemoveSite());
+            }
+            case REMOVE_DESCRIPTOR -> {
+                if (change.getRemoveDescriptor().equals(domainId)) {
+                    throw new InvalidInputException("id", "a domain cannot remove its own descriptor");
+                }
+                result.setDirectory(directory.removeDomains(getIndex(
+                        "descriptor of",
+                        config.getDirectory().getDomainsList(),
+                        DomainDescriptor::getId,
+                        change.getRemoveDescriptor())));
+            }
             case CHANGE_NOT_SET -> throw new InvalidInputException("change", "is missing");
         }
         if (editsOwnDescriptor(change)) {
@@ -126,6 +158,8 @@ public final class ConfigEditor {
     static boolean editsOwnDescriptor(ConfigChange change) {
         return change.hasAddLink()
                 || change.hasAddSite()
+                || change.hasRemoveLink()
+                || change.hasRemoveSite()
                 || change.hasSetNodeAddress()
                 || change.hasSetCaCertificates();
     }
@@ -146,6 +180,25 @@ public final class ConfigEditor {
         checkAbsent("link or site", config.getCapacitiesList(), LinkCapacity::getId, capacity.getId());
         config.addCapacities(capacity);
         return true;
+    }
+
+    /** An outage of the link stays until the origins know of its withdrawal. */
+    private static void removeCapacity(DomainConfig.Builder result, DomainConfig config, String linkId) {
+        result.removeCapacities(getIndex("link", config.getCapacitiesList(), LinkCapacity::getId, linkId))
+                .clearMaintenanceWindows()
+                .addAllMaintenanceWindows(Iterables.filter(
+                        config.getMaintenanceWindowsList(),
+                        window -> !window.getLink().equals(linkId)));
+    }
+
+    /** Returns the window that keeps the link of {@code outage} from being sold. */
+    public static MaintenanceWindow createWindow(Outage outage) {
+        return MaintenanceWindow.newBuilder()
+                .setId(outage.getId())
+                .setLink(outage.getLink())
+                .setStartS(outage.getStartS())
+                .setEndS(outage.getEndS())
+                .build();
     }
 
     private static <T> List<T> putElement(List<T> elements, Function<T, String> getId, T element) {

@@ -59,14 +59,12 @@ public final class ConfigValidator {
         DomainConfig changed = ConfigEditor.applyChange(domainId, config, change);
         checkSize(changed);
         DomainDescriptor own = ConfigEditor.getOwnDescriptor(domainId, changed.getDirectory());
+        Predicate<String> isOwnLink = linkId -> config.getCapacitiesList().stream()
+                .anyMatch(capacity -> capacity.getId().equals(linkId));
         switch (change.getChangeCase()) {
             case SET_TERMS -> validateTerms(change.getSetTerms());
             case SET_CAPACITY -> checkCapacity(change.getSetCapacity().getCapacityMbps());
-            case PUT_MAINTENANCE_WINDOW ->
-                validateWindow(
-                        change.getPutMaintenanceWindow(),
-                        linkId -> config.getCapacitiesList().stream()
-                                .anyMatch(capacity -> capacity.getId().equals(linkId)));
+            case PUT_MAINTENANCE_WINDOW -> validateWindow(change.getPutMaintenanceWindow(), isOwnLink);
             case ADD_CREDENTIAL -> {
                 String hash = change.getAddCredential().getTokenSha256();
                 validateCredential(
@@ -93,7 +91,18 @@ public final class ConfigValidator {
                 checkLinkIdsUnused(domainId, Set.of(change.getAddSite().getId()), config.getDirectory());
             }
             case SET_NODE_ADDRESS, SET_CA_CERTIFICATES -> validateNodesAndAuthorities(own);
-            case REMOVE_MAINTENANCE_WINDOW, REVOKE_CREDENTIAL, CHANGE_NOT_SET -> {}
+            case PUT_OUTAGE -> {
+                if (!change.getPutOutage().hasWithdrawnAtS()) {
+                    validateWindow(ConfigEditor.createWindow(change.getPutOutage()), isOwnLink);
+                }
+            }
+            case REMOVE_MAINTENANCE_WINDOW,
+                    REVOKE_CREDENTIAL,
+                    REMOVE_OUTAGE,
+                    REMOVE_LINK,
+                    REMOVE_SITE,
+                    REMOVE_DESCRIPTOR,
+                    CHANGE_NOT_SET -> {}
         }
         return changed;
     }

@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
@@ -7,9 +9,11 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 import java.util.Objects;
 
 /** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
@@ -139,9 +143,13 @@ final class Completion extends Operation {
     /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
     static Reservation.Builder beginRelease(LeaderContext context, Reservation confirmed, long releasedAtS) {
         Segment segment = Objects.requireNonNull(context.log().findSegment(confirmed.getAttempt()));
-        return addCredits(
-                        confirmed,
-                        segment.toBuilder().setReleasedAtS(releasedAtS).build())
+        List<Offer> offers = Lists.newArrayList(
+                Iterables.concat(List.of(segment.getHold().getOffer()), segment.getDownstreamOffersList()));
+        Segment released = segment.toBuilder()
+                .setReleasedAtS(releasedAtS)
+                .addAllDisruptions(confirmed.getDisruptionsList())
+                .build();
+        return addCredits(confirmed, Billing.addDisruptionCredits(released, offers, releasedAtS))
                 .setPhase(Reservation.Phase.RELEASING)
                 .setReleasedAtS(releasedAtS);
     }

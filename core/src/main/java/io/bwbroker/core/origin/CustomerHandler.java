@@ -251,11 +251,7 @@ public final class CustomerHandler {
 
     /** Runs {@code handler} once reading {@code key} does not block. */
     void load(ByteString key, Call<?> call, Runnable handler) {
-        if (context.store().isResident(key)) {
-            call.runHandler(handler);
-        } else {
-            context.prefetch(key, () -> call.runHandler(handler));
-        }
+        context.runWhenResident(key, () -> call.runHandler(handler));
     }
 
     private Reservation getExisting(ByteString key) {

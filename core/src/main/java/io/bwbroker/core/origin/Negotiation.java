@@ -5,10 +5,12 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
@@ -18,6 +20,7 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,9 @@ abstract class Negotiation extends Operation {
 
     /** Set while the latest news of the request is that a domain could not be reached. */
     private @Nullable Refusal unreachable;
+
+    /** The link on which holds were last in the way, and its owner. */
+    private @Nullable Refusal contention;
 
     private @Nullable LocalAttempt quoteAttempt;
     private long quoteStartMs;
@@ -151,14 +157,7 @@ abstract class Negotiation extends Operation {
             // Only a quote loses its permit early: its call has been answered.
             cancel();
         } else if (ageMs >= DEADLINE_MS) {
-            refuse(
-                    unreachable != null
-                            ? unreachable
-                            : createRefusal(
-                                    Refusal.Reason.TIMEOUT,
-                                    "no route was settled within " + ageMs + " ms, after " + search.getRefusalCount()
-                                            + " refusals"),
-                    true);
+            refuse(unreachable != null ? unreachable : createTimeoutRefusal(ageMs), true);
         } else if (pendingPrimary != null && ageMs >= DEADLINE_MS / 2) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
@@ -175,6 +174,9 @@ abstract class Negotiation extends Operation {
         permit.recordSignal();
         if (signal.getType() == Signal.Type.OVERLOADED) {
             permit.recordOverload();
+        }
+        if (signal.getType() == Signal.Type.BUSY || signal.getType() == Signal.Type.QUEUED) {
+            contention = signal.hasRefusal() ? signal.getRefusal() : contention;
         }
         if (quoteAttempt == null) {
             onAttemptSignal(signal);
@@ -222,6 +224,7 @@ abstract class Negotiation extends Operation {
                 replacedSegment == null
                         ? getAttemptContext()
                         : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, key)
+                                .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         coordinator.registerAttempt(local, this);
         return local;
@@ -311,6 +314,26 @@ abstract class Negotiation extends Operation {
     /** Returns the origin's segment of the reservation that is being replaced, or null. */
     final @Nullable Segment getReplacedSegment() {
         return replacedSegment;
+    }
+
+    private List<Disruption> listReplacedDisruptions() {
+        ByteString key = StoreKeys.createReservationKey(
+                reservation.getCustomer(), reservation.getRequest().getReplaces());
+        return Objects.requireNonNull(context.log().findReservation(key)).getDisruptionsList();
+    }
+
+    private Refusal createTimeoutRefusal(long ageMs) {
+        String detail = "no route was settled within " + ageMs + " ms";
+        Refusal blocking = contention;
+        return blocking == null || !route.domains().contains(blocking.getDomain())
+                ? createRefusal(Refusal.Reason.TIMEOUT, detail + ", after " + search.getRefusalCount() + " refusals")
+                : Refusal.newBuilder()
+                        .setReason(Refusal.Reason.TIMEOUT)
+                        .setDomain(blocking.getDomain())
+                        .setLink(blocking.getLink())
+                        .setDetail(detail + ": unresolved holds occupy " + blocking.getLink() + ", which "
+                                + blocking.getDomain() + " owns")
+                        .build();
     }
 
     private void onQuoteClear(Signal answer) {

@@ -2,12 +2,14 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
@@ -93,7 +95,12 @@ record RequestResolver(LeaderContext context) {
             }
         } else if (request.hasReplaces()) {
             Reservation old = getConfirmed("replaces", reservation.getCustomer(), request.getReplaces());
+            exclusions = exclusions.withLinks(old.getDisruptionsList().stream()
+                    .filter(outage -> Disruptions.overlaps(outage, reservation.getStartS(), reservation.getEndS()))
+                    .map(Disruption::getLink)
+                    .toList());
             firstRoute = Relations.getRoute(old).domains().getLast().equals(destinationDomain)
+                            && exclusions.allowsRoute(Relations.getRoute(old))
                     ? Relations.getRoute(old)
                     : null;
             for (Reservation backup : new Relations(context).listBackups(old)) {
@@ -186,10 +193,10 @@ record RequestResolver(LeaderContext context) {
         if (request.getLabelsCount() == 0) {
             effective.putAllLabels(old.getLabelsMap());
         }
-        if (!request.hasMaxPriceMicros() && old.hasMaxPriceMicros()) {
+        if (!request.hasMaxPriceMicros() && old.hasMaxPriceMicros() && !old.getImplicitPriceLimit()) {
             effective.setMaxPriceMicros(old.getMaxPriceMicros());
         }
-        if (!request.hasPath() && old.getPath().getLinksCount() > 0 && sameSites) {
+        if (!request.hasPath() && old.getPath().getLinksCount() > 0 && sameSites && !request.getReroute()) {
             effective.setPath(old.getPath());
         }
         if (!request.hasDiverseFrom() && old.hasDiverseFrom()) {

@@ -9,7 +9,6 @@ import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -121,11 +120,8 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
     }
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
-        Attempt attempt = local.attempt();
         Topology topology = context.getConfig().getTopology();
-        for (String linkId : List.of(
-                local.isOrigin() ? attempt.getSource() : attempt.getLinks(local.index() - 1),
-                local.isLast() ? attempt.getDestination() : attempt.getLinks(local.index()))) {
+        for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (context.state().getLinks().getCalendars().containsKey(linkId)) {
                 allocation.addLinks(linkId);
             } else if (topology.findLinkOwner(linkId) == null) {

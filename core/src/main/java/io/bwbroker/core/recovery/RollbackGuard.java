@@ -94,6 +94,11 @@ public final class RollbackGuard implements SignalFilter {
         witnessWait.runAfterWait(this::resumeReservations);
     }
 
+    /** Returns whether the state is complete, so that the domain may act on its own initiative. */
+    public boolean isOperating() {
+        return operationsStarted && !recovery.isSuspended();
+    }
+
     public boolean isWaitingForWitnesses() {
         return witnessWait.isWaiting();
     }

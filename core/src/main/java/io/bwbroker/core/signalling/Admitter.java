@@ -6,6 +6,7 @@ import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.HoldTable;
@@ -20,6 +21,7 @@ import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an attempt by the domain's terms, and by the built-in rules that protect its time and its memory. */
@@ -94,8 +96,15 @@ record Admitter(
 
     /** Returns {@code QUEUED} or {@code BUSY} for an attempt that only holds are in the way of. */
     Signal createContentionSignal(Signal.Type type, LocalAttempt local) {
-        return SignalSender.createSignal(type, local)
-                .setMayWait(local.context().hasSiblings()
+        Allocation allocation = local.createAllocation().build();
+        Signal.Builder signal = SignalSender.createSignal(type, local);
+        Stream.of(local.getIngress(), local.getEgress())
+                .filter(linkId -> state.getLinks().getCalendars().containsKey(linkId)
+                        && !state.getLinks().hasRoomOnLink(linkId, allocation, List.of()))
+                .findFirst()
+                .ifPresent(linkId -> signal.setRefusal(
+                        local.createRefusal(Refusal.Reason.TIMEOUT, "").setLink(linkId)));
+        return signal.setMayWait(local.context().hasSiblings()
                         && (!(evaluate(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
                 .build();
@@ -108,6 +117,13 @@ record Admitter(
                 allocation,
                 verdict.offer(),
                 clockGuard.boundEventTimeS(local.attempt().getArrivalMs() / 1000));
+        if (Disruptions.affectInterval(
+                local.context().getDisruptionsList(),
+                old.getAllocation().getStartS(),
+                old.getAllocation().getEndS())) {
+            // The tiers keep nothing of a disrupted reservation.
+            replacement.clearCarriedMicros();
+        }
         Allocation overlap = Allocation.newBuilder()
                 .addAllLinks(allocation.getLinksList().stream()
                         .filter(old.getAllocation().getLinksList()::contains)

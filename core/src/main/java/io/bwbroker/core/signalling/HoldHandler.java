@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * are those of docs/protocol.md.
  */
 final class HoldHandler {
+    private static final String WRITE_OFF_RULE = "written_off";
+
     private final ParticipationTable participations;
     private final LeaderLog log;
     private final DecisionFactory decisions;
@@ -124,6 +126,27 @@ final class HoldHandler {
         sender.sendDownstreamAfterOriginCommit(local, createSignal(Signal.Type.ABORT, local));
     }
 
+    /** The tombstone keeps a {@code COMMIT} from ever being acknowledged, so the attempt is never confirmed. */
+    void writeOff(Participation participation) {
+        participations.remove(participation.local);
+        refusals.replaceHoldWithTombstone(
+                participation.local, participation.hold.getDecision().getSeq(), WRITE_OFF_RULE);
+        abortIfWrittenOff(participation.local);
+        scheduleQueueCheck();
+    }
+
+    /** Takes the place of the origin for the domains downstream. */
+    boolean abortIfWrittenOff(LocalAttempt local) {
+        Segment segment = log.findSegment(local);
+        boolean writtenOff = segment != null
+                && segment.getRefusal().getRule().equals(WRITE_OFF_RULE)
+                && segment.getRefusal().getReason() == Refusal.Reason.TIMEOUT;
+        if (writtenOff) {
+            log.afterAppendedRecords(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
+        }
+        return writtenOff;
+    }
+
     /** Drops the hold or the queued HOLD of an attempt that is not committed. */
     void dropAttempt(LocalAttempt local) {
         queue.remove(local);
@@ -223,7 +246,7 @@ final class HoldHandler {
         if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
             log.append(LogRecord.newBuilder().setAbortHold(holdSeq));
         } else {
-            refusals.replaceHoldWithTombstone(local, holdSeq);
+            refusals.replaceHoldWithTombstone(local, holdSeq, "");
         }
         scheduleQueueCheck();
     }

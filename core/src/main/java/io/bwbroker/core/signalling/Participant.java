@@ -9,6 +9,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
@@ -102,7 +103,33 @@ public final class Participant implements NeighbourListener {
 
     /** Starts or repeats the release of the {@code RELEASING} reservation in {@code record}, which becomes the release record. */
     public void release(LocalAttempt local, LogRecord.Builder record) {
-        releases.onRelease(local, record.getReservation().getReleasedAtS(), List.of(), record);
+        releases.onRelease(
+                local,
+                record.getReservation().getReleasedAtS(),
+                List.of(),
+                record.getReservation().getDisruptionsList(),
+                record);
+    }
+
+    /** Releases the attempt in this domain and downstream, without a word from upstream. */
+    public void terminate(LocalAttempt local, Disruption termination) {
+        releases.onRelease(local, termination.getStartS(), List.of(), List.of(termination), LogRecord.newBuilder());
+        holds.scheduleQueueCheck();
+    }
+
+    /** Writes a pending credit as if the downstream domains had released at this domain's time. */
+    public void presumeReleased(LocalAttempt local) {
+        releases.onReleased(local, Signal.getDefaultInstance());
+    }
+
+    /** Gives up the holds that only {@code neighbourId} could resolve, and returns their number. */
+    public int writeOffHolds(String neighbourId) {
+        List<Participation> stalled = participations.listAll().stream()
+                .filter(participation -> participation.isHolding()
+                        && participation.local.getUpstreamDomain().equals(neighbourId))
+                .toList();
+        stalled.forEach(holds::writeOff);
+        return stalled.size();
     }
 
     /** Returns the unresolved hold of the attempt, if there is one. */
@@ -218,7 +245,12 @@ public final class Participant implements NeighbourListener {
             }
             case COMMITTED -> commits.onCommitted(local);
             case RELEASE -> {
-                releases.onRelease(local, signal.getReleasedAtS(), signal.getReceiptsList(), LogRecord.newBuilder());
+                releases.onRelease(
+                        local,
+                        signal.getReleasedAtS(),
+                        signal.getReceiptsList(),
+                        signal.getDisruptionsList(),
+                        LogRecord.newBuilder());
                 holds.scheduleQueueCheck();
             }
             case RELEASED -> releases.onReleased(local, signal);
@@ -233,14 +265,15 @@ public final class Participant implements NeighbourListener {
                 probes.forgetProbe(local, signal.getType());
                 sender.sendUpstream(local, signal);
             }
-            case TYPE_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalArgumentException("type=" + signal.getType());
+            case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED ->
+                throw new IllegalArgumentException("type=" + signal.getType());
         }
         stalls.ensureScheduled();
     }
 
     /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */
     private void onInquire(LocalAttempt local) {
-        if (commits.forwardCommit(local)) {
+        if (commits.forwardCommit(local) || holds.abortIfWrittenOff(local)) {
             return;
         }
         if (!local.isOrigin()) {

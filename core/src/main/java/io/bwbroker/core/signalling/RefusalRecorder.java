@@ -45,12 +45,13 @@ record RefusalRecorder(
     }
 
     /** Drops the hold in the same record, and sends no answer. */
-    void replaceHoldWithTombstone(LocalAttempt local, long holdSeq) {
+    void replaceHoldWithTombstone(LocalAttempt local, long holdSeq, String rule) {
         log.append(LogRecord.newBuilder()
                 .setDecision(DecisionRecord.newBuilder()
                         .setAttempt(local.key())
                         .setAbortedHoldSeq(holdSeq)
-                        .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted"))));
+                        .setRefusal(local.createRefusal(Refusal.Reason.TIMEOUT, "the attempt was aborted")
+                                .setRule(rule))));
     }
 
     private void appendTombstone(

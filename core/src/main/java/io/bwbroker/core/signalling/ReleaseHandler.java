@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
@@ -23,21 +24,29 @@ import java.util.Set;
  */
 record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer sealer) {
     /** At the origin, {@code record} carries the new value of the reservation. */
-    void onRelease(LocalAttempt local, long claimedTimeS, List<ByteString> receipts, LogRecord.Builder record) {
+    void onRelease(
+            LocalAttempt local,
+            long claimedTimeS,
+            List<ByteString> receipts,
+            List<Disruption> disruptions,
+            LogRecord.Builder record) {
         Segment segment = context.log().findSegment(local.key());
         if (segment == null || !segment.hasHold()) {
             return;
         }
         if (!segment.hasReleasedAtS()) {
-            segment = freeAllocation(local, segment, claimedTimeS, receipts, record);
+            segment = freeAllocation(
+                    local, segment.toBuilder().addAllDisruptions(disruptions).build(), claimedTimeS, receipts, record);
         }
-        if (local.isLast()) {
+        if (!segment.getCreditPending()) {
             onReleased(local, Signal.getDefaultInstance());
-        } else {
+        }
+        if (!local.isLast()) {
             sender.sendDownstreamAfterOriginCommit(
                     local,
                     createSignal(Signal.Type.RELEASE, local)
                             .setReleasedAtS(segment.getReleasedAtS())
+                            .addAllDisruptions(segment.getDisruptionsList())
                             .addAllReceipts(segment.getReleaseReceiptsList()));
         }
     }
@@ -51,6 +60,7 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
                     old,
                     segment.toBuilder()
                             .addExtraCreditsMicros(hold.getReplacement().getCreditMicros())
+                            .addAllDisruptions(hold.getContext().getDisruptionsList())
                             .build(),
                     hold.getBillingTimeS(),
                     List.of(),
@@ -98,12 +108,14 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
             LogRecord.Builder record) {
         long releasedAtS =
                 local.isOrigin() ? claimedTimeS : context.clockGuard().boundEventTimeS(claimedTimeS);
-        Segment segment = committed.toBuilder()
+        Segment credited = Billing.addDisruptionCredits(
+                committed, List.of(committed.getHold().getOffer()), releasedAtS);
+        Segment segment = credited.toBuilder()
                 .setReleasedAtS(releasedAtS)
                 .setCreditPending(!local.isLast())
                 .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
                 .addReleaseReceipts(
-                        sealer.sealRelease(local.key(), List.of(releasedAtS), committed.getExtraCreditsMicrosList()))
+                        sealer.sealRelease(local.key(), List.of(releasedAtS), credited.getExtraCreditsMicrosList()))
                 .build();
         ReleaseRecord release = local.isLast()
                 ? createCreditRecord(local, segment)

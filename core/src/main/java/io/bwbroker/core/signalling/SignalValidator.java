@@ -4,13 +4,17 @@ import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.RefusalScopes;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what a neighbour has sent against the path that the signal carries. */
@@ -31,6 +35,10 @@ public final class SignalValidator {
         if (signal.hasContext() && signal.getContext().getSerializedSize() > MAX_CONTEXT_BYTES) {
             return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes";
         }
+        if (!areValidDisruptions(signal.getDisruptionsList())
+                || !areValidDisruptions(signal.getContext().getDisruptionsList())) {
+            return "disruptions is out of range";
+        }
         int downstreamCount = local.getDownstreamCount();
         return switch (signal.getType()) {
             case HELD -> findOfferProblem(signal, downstreamCount);
@@ -41,6 +49,7 @@ public final class SignalValidator {
             case COMMIT -> findOfferProblem(signal, downstreamCount + 1);
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
             case HOLD, PROBE, RECOVER -> local.isCanonical() ? null : "the attempt has unknown or repeated fields";
+            case QUEUED, BUSY -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
             case RELEASE -> isValidTime(signal.getReleasedAtS()) ? null : "released_at_s is out of range";
             case RELEASED ->
                 (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)
@@ -48,9 +57,25 @@ public final class SignalValidator {
                                 && areValidCredits(signal.getExtraCreditsMicrosList(), downstreamCount)
                         ? null
                         : "release_times_s or extra_credits_micros does not fit the path";
-            case TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
+            case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
+    }
+
+    public static boolean isValidDisruption(Disruption disruption) {
+        return Identifiers.isValidName(disruption.getDomain())
+                && Stream.of(disruption.getLink(), disruption.getWrittenOffDomain())
+                        .allMatch(name -> name.isEmpty() || Identifiers.isValidName(name))
+                && disruption.getReason().length()
+                        <= (Disruptions.isTermination(disruption) ? Limits.MAX_DETAIL_LENGTH : 0)
+                && isValidTime(disruption.getStartS())
+                && isValidTime(disruption.getEndS());
+    }
+
+    private static boolean areValidDisruptions(List<Disruption> disruptions) {
+        return disruptions.isEmpty()
+                || (disruptions.size() <= Disruptions.MAX_COUNT
+                        && disruptions.stream().allMatch(SignalValidator::isValidDisruption));
     }
 
     public static boolean isValidTime(long timeS) {
@@ -92,7 +117,9 @@ public final class SignalValidator {
         boolean validReason = switch (refusal.getReason()) {
             case CAPACITY, POLICY, NO_ROUTE -> signal.getType() != Signal.Type.UNREACHABLE;
             case UNREACHABLE -> signal.getType() == Signal.Type.UNREACHABLE;
-            case TIMEOUT -> signal.getType() == Signal.Type.REFUSED;
+            case TIMEOUT ->
+                Set.of(Signal.Type.REFUSED, Signal.Type.QUEUED, Signal.Type.BUSY)
+                        .contains(signal.getType());
             default -> false;
         };
         int index = attempt.getDomainsList().indexOf(refusal.getDomain());

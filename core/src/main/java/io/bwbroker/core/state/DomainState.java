@@ -31,7 +31,8 @@ public final class DomainState {
 
     private final String domainId;
     private final Consumer<DomainConfig> configListener;
-    private final Transaction.Direct committedTransaction;
+    private final KeyValueStore store;
+    private final EventTable events = new EventTable();
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final LoadTable loads;
     private final WitnessTable witnesses = new WitnessTable();
@@ -45,8 +46,8 @@ public final class DomainState {
         this.configListener = configListener;
         this.loads = new LoadTable(store);
         this.applier = new RecordApplier(
-                this, header, loads, new LedgerWriter(header, witnesses), witnesses, openReservations);
-        this.committedTransaction = new Transaction.Direct(store);
+                this, header, loads, new LedgerWriter(header, witnesses), witnesses, openReservations, events);
+        this.store = store;
         StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
         DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
         config = new ActiveConfig(
@@ -58,6 +59,7 @@ public final class DomainState {
             loads.load(header.getHorizonS());
             witnesses.load(store);
             openReservations.load(store);
+            events.load(store);
             configListener.accept(storedConfig);
         }
     }
@@ -76,6 +78,10 @@ public final class DomainState {
 
     public HoldTable getHolds() {
         return loads.holds;
+    }
+
+    public EventTable getEvents() {
+        return events;
     }
 
     public WitnessTable getWitnesses() {
@@ -140,6 +146,7 @@ public final class DomainState {
             throw new IllegalStateException("a committed log entry is malformed", e);
         }
         checkFormatVersion("a log entry", entry.getFormatVersion());
+        Transaction committedTransaction = new Transaction.Direct(store, entry.getTimeMs());
         for (LogRecord record : entry.getRecordsList()) {
             applyRecord(record, committedTransaction);
         }

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +33,15 @@ public final class LeaderLog {
 
     private final DomainState state;
     private final KeyValueStore store;
+    private final LongSupplier clockMs;
     private final Map<ByteString, MessageLite> uncommittedRows = new HashMap<>();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
     private boolean atomic;
 
-    public LeaderLog(DomainState state, KeyValueStore store) {
+    public LeaderLog(DomainState state, KeyValueStore store, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.state = state;
         this.store = store;
         state.setUncommittedActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
@@ -64,7 +67,7 @@ public final class LeaderLog {
             if (entry != null) {
                 state.writeHeader(entry);
             }
-            entry = new PendingEntry(uncommittedRows);
+            entry = new PendingEntry(uncommittedRows, clockMs.getAsLong());
             StateHeader header = state.getHeader();
             entry.onRollback(() -> state.resetHeader(header));
             unproposedEntries.add(entry);
@@ -147,8 +150,9 @@ public final class LeaderLog {
         state.setUncommittedActions(Stream::empty);
     }
 
+    /** Returns the row of {@code key}, as the appended records leave it. */
     @SuppressWarnings("unchecked")
-    private <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
+    public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
         MessageLite row = uncommittedRows.get(key);
         return row != null ? (T) row : store.get(key, parser);
     }

@@ -1,36 +1,47 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The calendars of the links that a domain owns. */
 public final class LinkTable {
     private final Map<String, LinkCalendar> calendars = new LinkedHashMap<>();
+    /** Also has the removed links, which allocations of the past still refer to. */
+    private final Map<String, LinkCalendar> allCalendars = new HashMap<>();
+
     private DomainConfig appliedConfig = DomainConfig.getDefaultInstance();
 
-    /** Creates and drops calendars to match {@code config}. Only a rollback drops one, and then it is empty. */
+    /** Makes the links and their capacities those of {@code config}. */
     void setCapacities(DomainConfig config) {
         DomainConfig previous = appliedConfig;
         appliedConfig = config;
         if (config.getCapacitiesList().equals(previous.getCapacitiesList())
+                && config.getOutagesList().equals(previous.getOutagesList())
                 && config.getMaintenanceWindowsList().equals(previous.getMaintenanceWindowsList())) {
             return;
         }
-        Map<String, List<MaintenanceWindow>> windowsByLinkId =
-                config.getMaintenanceWindowsList().stream().collect(Collectors.groupingBy(MaintenanceWindow::getLink));
+        Map<String, List<MaintenanceWindow>> windowsByLinkId = Stream.concat(
+                        config.getMaintenanceWindowsList().stream(),
+                        config.getOutagesList().stream()
+                                .filter(outage -> !outage.hasWithdrawnAtS())
+                                .map(ConfigEditor::createWindow))
+                .collect(Collectors.groupingBy(MaintenanceWindow::getLink));
         for (LinkCapacity capacity : config.getCapacitiesList()) {
             calendars
-                    .computeIfAbsent(capacity.getId(), _ -> new LinkCalendar())
+                    .computeIfAbsent(capacity.getId(), this::getCalendar)
                     .setCapacity(capacity.getCapacityMbps(), windowsByLinkId.getOrDefault(capacity.getId(), List.of()));
         }
         if (calendars.size() > config.getCapacitiesCount()) {
@@ -46,12 +57,9 @@ public final class LinkTable {
         return Collections.unmodifiableMap(calendars);
     }
 
+    /** A link that the domain does not own has no capacity. */
     public LinkCalendar getCalendar(String linkId) {
-        LinkCalendar calendar = calendars.get(linkId);
-        if (calendar == null) {
-            throw new IllegalStateException("no calendar for linkId=" + linkId);
-        }
-        return calendar;
+        return allCalendars.computeIfAbsent(linkId, _ -> new LinkCalendar());
     }
 
     /** Returns whether {@code allocation} fits beside the committed load and the holds, less {@code ignored}. */
@@ -82,14 +90,14 @@ public final class LinkTable {
     }
 
     void clearLoads() {
-        for (LinkCalendar calendar : calendars.values()) {
+        for (LinkCalendar calendar : allCalendars.values()) {
             calendar.getTotal().clear();
             calendar.getCommitted().clear();
         }
     }
 
     void prune(long horizonS) {
-        calendars.values().forEach(calendar -> calendar.prune(horizonS));
+        allCalendars.values().forEach(calendar -> calendar.prune(horizonS));
     }
 
     /** Checks each period in which the ignored load is constant. */

@@ -61,16 +61,19 @@ public final class OpenReservations {
                 });
     }
 
-    void complete(ByteString key, Transaction transaction) {
+    /** Returns the reservation in its final phase. */
+    Reservation complete(ByteString key, Transaction transaction) {
         Reservation open = Objects.requireNonNull(find(key), "the completed reservation is not open");
         Reservation.Phase phase = open.getPhase() == Reservation.Phase.COMMITTING
                 ? Reservation.Phase.CONFIRMED
                 : Reservation.Phase.RELEASED;
-        put(open.toBuilder().setPhase(phase).build(), transaction);
+        Reservation completed = open.toBuilder().setPhase(phase).build();
+        put(completed, transaction);
+        return completed;
     }
 
-    /** Stores {@code reservation} in any phase. */
-    void put(Reservation reservation, Transaction transaction) {
+    /** Stores {@code reservation} in any phase, and returns whether it was open. */
+    boolean put(Reservation reservation, Transaction transaction) {
         ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
         ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
         boolean open = switch (reservation.getPhase()) {
@@ -88,6 +91,15 @@ public final class OpenReservations {
         } else {
             transaction.putFinal(key, reservation);
         }
+        if (reservation.getDisruptionsCount() > 0) {
+            ByteString impairedKey = Table.IMPAIRED_RESERVATION.createKey(key);
+            if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
+                transaction.put(impairedKey, reservation);
+            } else {
+                transaction.delete(impairedKey);
+            }
+        }
+        return previous != null;
     }
 
     private @Nullable Reservation setOpen(ByteString key, @Nullable Reservation reservation) {

@@ -23,6 +23,7 @@ public final class PendingEntry implements Transaction {
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
     private final Map<ByteString, MessageLite> uncommittedRows;
+    private final long timeMs;
     private final List<Write> writes = new ArrayList<>();
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> commitActions = new ArrayList<>();
@@ -32,8 +33,14 @@ public final class PendingEntry implements Transaction {
     private boolean committed;
 
     /** {@code uncommittedRows} makes the rows that handlers look up readable until they reach the store. */
-    PendingEntry(Map<ByteString, MessageLite> uncommittedRows) {
+    PendingEntry(Map<ByteString, MessageLite> uncommittedRows, long timeMs) {
         this.uncommittedRows = uncommittedRows;
+        this.timeMs = timeMs;
+    }
+
+    @Override
+    public long getTimeMs() {
+        return timeMs;
     }
 
     /** Asks for prompt replication. An entry that nobody awaits waits briefly for one that is. */
@@ -107,6 +114,7 @@ public final class PendingEntry implements Transaction {
     byte[] serialize() {
         return LogEntry.newBuilder()
                 .setFormatVersion(DomainState.FORMAT_VERSION)
+                .setTimeMs(timeMs)
                 .addAllRecords(records)
                 .build()
                 .toByteArray();

@@ -9,6 +9,7 @@ import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
@@ -23,9 +24,14 @@ record RecordApplier(
         LoadTable loads,
         LedgerWriter ledger,
         WitnessTable witnesses,
-        OpenReservations openReservations) {
+        OpenReservations openReservations,
+        EventTable events) {
     /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
     void applyRecord(LogRecord record, Transaction transaction) {
+        if (header.hasRecovery() && header.getRecovery().getSuspended()) {
+            header.setEventSeqFloor(
+                    Math.max(header.getEventSeqFloor(), transaction.getTimeMs() * EventTable.SEQS_PER_MS));
+        }
         switch (record.getRecordCase()) {
             case HOLD -> applyHold(record.getHold(), transaction);
             case COMMIT -> applyCommit(record.getCommit(), transaction);
@@ -37,7 +43,12 @@ record RecordApplier(
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
-            case COMPLETE_RESERVATION -> openReservations.complete(record.getCompleteReservation(), transaction);
+            case COMPLETE_RESERVATION ->
+                events.addReservationEvent(
+                        openReservations.complete(record.getCompleteReservation(), transaction),
+                        false,
+                        header,
+                        transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
             case HORIZON_S -> {
@@ -52,10 +63,17 @@ record RecordApplier(
                                 record.getGroup().getCustomer(),
                                 record.getGroup().getGroupId()),
                         record.getGroup());
-            case RECORD_NOT_SET -> {}
+            case TERMINATION ->
+                transaction.put(
+                        Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
+                        record.getTermination());
+            case IMPAIRMENT, RECORD_NOT_SET -> {}
         }
         if (record.hasReservation()) {
-            openReservations.put(record.getReservation(), transaction);
+            boolean wasOpen = openReservations.put(record.getReservation(), transaction);
+            if (wasOpen || record.hasAdoption() || record.getImpairment()) {
+                events.addReservationEvent(record.getReservation(), record.getImpairment(), header, transaction);
+            }
         }
         for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
             openReservations.put(record.getRelatedReservations(i), transaction);
@@ -71,6 +89,7 @@ record RecordApplier(
         Hold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
         ledger.appendAllocation(hold, transaction);
         ledger.appendCharge(hold, commit, transaction);
+        events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
     }
 
     /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
@@ -88,6 +107,7 @@ record RecordApplier(
                 ledger.appendAllocation(hold, transaction);
             }
             ledger.appendCharge(hold, adoption.getCommit(), transaction);
+            events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
         }
         if (adoption.hasRelease()) {
             applyRelease(adoption.getRelease(), transaction);
@@ -127,6 +147,7 @@ record RecordApplier(
         loads.applyTransition(hold, Transition.RELEASE, transaction);
         loads.overlaps.onAllocationReleased(hold.getDecision().getSeq(), transaction);
         witnesses.addRelease(release.getSegment(), transaction);
+        events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         if (release.hasCredit()) {
             ledger.appendCredit(release, transaction);
         } else {

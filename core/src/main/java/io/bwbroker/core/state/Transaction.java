@@ -6,6 +6,9 @@ import io.bwbroker.core.model.store.KeyValueStore;
 
 /** Receives the effects of applied records. */
 interface Transaction {
+    /** Returns {@code LogEntry.time_ms}. */
+    long getTimeMs();
+
     /** As {@link KeyValueStore#append}. Only a {@code visible} row can be looked up before it is committed. */
     void append(ByteString key, MessageLite value, boolean visible);
 
@@ -24,7 +27,12 @@ interface Transaction {
     void onCommit(Runnable action);
 
     /** For records that are already committed. */
-    record Direct(KeyValueStore store) implements Transaction {
+    record Direct(KeyValueStore store, long timeMs) implements Transaction {
+        @Override
+        public long getTimeMs() {
+            return timeMs;
+        }
+
         @Override
         public void append(ByteString key, MessageLite value, boolean visible) {
             store.append(key, value);

@@ -38,6 +38,8 @@ public final class RecordDocuments {
         json.writeNumberField("mbps", allocation.getMbps());
         Json.writeTime(json, "start", allocation.getStartS());
         Json.writeTime(json, "end", allocation.getEndS());
+        Json.writeUnlessEmpty(json, "ingress", allocation.getIngress());
+        Json.writeUnlessEmpty(json, "egress", allocation.getEgress());
     }
 
     public static void writeDecision(JsonGenerator json, Decision decision) throws IOException {

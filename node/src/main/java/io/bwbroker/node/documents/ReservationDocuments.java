@@ -2,6 +2,7 @@ package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.Timestamps;
@@ -32,7 +33,7 @@ public final class ReservationDocuments {
 
     public static String getOutcome(Reservation reservation) {
         return switch (reservation.getPhase()) {
-            case CONFIRMED, RELEASING, RELEASED -> CONFIRMED;
+            case CONFIRMED, RELEASING, RELEASED -> reservation.getNeverConfirmed() ? PENDING : CONFIRMED;
             case REFUSED -> REFUSED;
             case UNDECIDED, COMMITTING, UNRECOGNIZED -> PENDING;
         };
@@ -42,11 +43,21 @@ public final class ReservationDocuments {
     public static String getState(Reservation reservation, long nowS) {
         return switch (reservation.getPhase()) {
             case CONFIRMED ->
-                nowS < reservation.getStartS() ? "scheduled" : nowS < reservation.getEndS() ? "active" : "ended";
+                isImpaired(reservation, nowS)
+                        ? "impaired"
+                        : nowS < reservation.getStartS()
+                                ? "scheduled"
+                                : nowS < reservation.getEndS() ? "active" : "ended";
             case RELEASING -> "releasing";
             case RELEASED -> "released";
             case UNDECIDED, COMMITTING, REFUSED, UNRECOGNIZED -> "";
         };
+    }
+
+    private static boolean isImpaired(Reservation reservation, long nowS) {
+        return reservation.getPhase() == Phase.CONFIRMED
+                && reservation.getDisruptionsCount() > 0
+                && !Disruptions.listFailedLinks(reservation, nowS).isEmpty();
     }
 
     public static String getReasonName(Refusal.Reason reason) {
@@ -93,6 +104,13 @@ public final class ReservationDocuments {
         }
         if (reservation.getBackupsCount() > 0) {
             Json.writeStrings(json, "backups", reservation.getBackupsList());
+        }
+        if (isImpaired(reservation, nowS)) {
+            json.writeBooleanField("impaired", true);
+        }
+        if (reservation.getDisruptionsCount() > 0) {
+            Json.writeObjects(
+                    json, "disruptions", reservation.getDisruptionsList(), DisruptionDocuments::writeDisruption);
         }
         Json.writeTimeMs(json, "created_at", reservation.getArrivalMs());
     }

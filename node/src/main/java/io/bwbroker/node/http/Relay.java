@@ -77,7 +77,7 @@ final class Relay {
     /** Returns for how long the leader has sent nothing although the client was ready for it. */
     long addSilence(long elapsedMs) {
         silenceMs = unwrittenChunkCount > 0 ? 0 : silenceMs + elapsedMs;
-        return silenceMs;
+        return silenceMs - call.getRoute().getMaxWaitMs();
     }
 
     void fail(Response failure) {

@@ -29,6 +29,11 @@ public record Route(
         List<String> queryParameters,
         int maxBodyBytes,
         Handler handler) {
+    /** The query parameter that makes a call a long poll. */
+    public static final String WAIT_PARAMETER = "wait_s";
+
+    public static final long MAX_WAIT_S = 60;
+
     public interface Handler {
         /** Parses {@code body}, on any thread, and returns the rest of the work. */
         Consumer<ApiCall> bindBody(byte[] body);
@@ -79,6 +84,11 @@ public record Route(
     /** A limit above {@link ApiLimits#MAX_BODY_BYTES} applies only to a caller whose token permits the call. */
     public Route withMaxBodyBytes(int byteCount) {
         return new Route(method, pattern, access, repeatable, lowPriority, queryParameters, byteCount, handler);
+    }
+
+    /** Returns how long the handler may be silent by design. */
+    long getMaxWaitMs() {
+        return queryParameters.contains(WAIT_PARAMETER) ? MAX_WAIT_S * 1000 : 0;
     }
 
     boolean permits(Credential credential) {

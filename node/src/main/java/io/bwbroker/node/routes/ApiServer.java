@@ -69,6 +69,8 @@ public final class ApiServer implements AutoCloseable {
         new ConfigRoutes(domain, broker, worker).addTo(routes);
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
+        new DisruptionRoutes(broker, worker).addTo(routes);
+        new EventRoutes(broker).addTo(routes);
         dispatcher = new Dispatcher(
                 threads,
                 broker,

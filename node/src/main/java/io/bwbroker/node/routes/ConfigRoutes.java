@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,13 +62,14 @@ public final class ConfigRoutes {
         routes.add(createEditRoute("PATCH", "links/{id}", ConfigRoutes::setCapacity));
         routes.add(createEditRoute("PUT", "links/{id}", ConfigRoutes::addLink));
         routes.add(createEditRoute("PUT", "sites/{id}", ConfigRoutes::addSite));
+        routes.add(createRemovalRoute("links/{id}", ConfigChange.Builder::setRemoveLink));
+        routes.add(createRemovalRoute("sites/{id}", ConfigChange.Builder::setRemoveSite));
+        routes.add(createRemovalRoute("descriptors/{domain}", ConfigChange.Builder::setRemoveDescriptor));
         routes.add(createEditRoute("PUT", "terms", ConfigRoutes::setTerms));
         routes.add(createEditRoute("PUT", "maintenance/{id}", ConfigRoutes::putWindow));
-        routes.add(createEditRoute("DELETE", "maintenance/{id}", ConfigRoutes::removeWindow)
-                .withoutRepetition());
+        routes.add(createRemovalRoute("maintenance/{id}", ConfigChange.Builder::setRemoveMaintenanceWindow));
         routes.add(createEditRoute("POST", "tokens", ConfigRoutes::createToken).withoutRepetition());
-        routes.add(createEditRoute("DELETE", "tokens/{id}", ConfigRoutes::revokeToken)
-                .withoutRepetition());
+        routes.add(createRemovalRoute("tokens/{id}", ConfigChange.Builder::setRevokeCredential));
         routes.add(createEditRoute("PUT", "descriptors/{domain}", ConfigRoutes::putDescriptor)
                 .withMaxBodyBytes(Limits.MAX_CONFIG_BYTES));
         routes.add(createEditRoute("PUT", "nodes/{id}", ConfigRoutes::setNodeAddress));
@@ -84,6 +86,17 @@ public final class ConfigRoutes {
                 method,
                 name,
                 call -> runOnWorker(call, () -> prepareEdit.apply(call), edit -> enqueueEdit(call, edit)));
+    }
+
+    private Route createRemovalRoute(
+            String name, BiFunction<ConfigChange.Builder, String, ConfigChange.Builder> setId) {
+        return createEditRoute(
+                        "DELETE",
+                        name,
+                        call -> new Edit(
+                                setId.apply(ConfigChange.newBuilder(), call.getParameter()),
+                                describeRemoval(call.getParameter())))
+                .withoutRepetition();
     }
 
     /** One change is in progress at a time, so a burst of them cannot keep signals and Raft from the state thread. */
@@ -159,11 +172,6 @@ public final class ConfigRoutes {
                 Response.createJson(200, json -> ConfigDocuments.writeWindow(json, window)));
     }
 
-    private static Edit removeWindow(ApiCall call) {
-        String id = call.getParameter();
-        return new Edit(ConfigChange.newBuilder().setRemoveMaintenanceWindow(id), describeRemoval(id));
-    }
-
     private static Edit createToken(ApiCall call) {
         String token = TokenGenerator.generateToken();
         Credential credential = ConfigRequests.parseCredential(
@@ -174,11 +182,6 @@ public final class ConfigRoutes {
             ConfigDocuments.writeCredential(json, credential);
             json.writeStringField("token", token);
         }));
-    }
-
-    private static Edit revokeToken(ApiCall call) {
-        String id = call.getParameter();
-        return new Edit(ConfigChange.newBuilder().setRevokeCredential(id), describeRemoval(id));
     }
 
     private static Edit putDescriptor(ApiCall call) {

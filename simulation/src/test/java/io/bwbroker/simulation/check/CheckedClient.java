@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -111,6 +113,12 @@ public final class CheckedClient {
                         verify(getOrigin(node).hasCommitted(config), "%s replied before it committed %s", node, change);
                     }
                 });
+    }
+
+    /** Makes a call whose reply only has to come in time. */
+    public <T> Call<T> callBroker(
+            SimulatedNode node, String name, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
+        return startCall(node, name, callback -> invocation.accept(node.getBroker(), callback), _ -> {});
     }
 
     /** Reads the number of charges, which must lie between the committed counts at the call and at the reply. */

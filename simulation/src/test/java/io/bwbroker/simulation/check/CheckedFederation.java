@@ -53,6 +53,11 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
         checkReplicasAgree();
     }
 
+    /** Follows {@link #healAndCheckProgress} in a run without a rollback. */
+    public void checkDisruptions() {
+        model.getDomains().forEach(domain -> DisruptionChecker.checkDomain(model, domain));
+    }
+
     /** Also compares the memory of the nodes, which a faulty rollback or restore would leave different. */
     public void checkReplicasAgree() {
         for (SimulatedDomain domain : federation.listDomains()) {

@@ -10,6 +10,7 @@ import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
@@ -20,6 +21,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Envelope;
 import java.math.BigInteger;
@@ -49,6 +51,8 @@ public final class DomainModel {
     private final Set<String> refusedReservationIds = new HashSet<>();
     private final Set<ByteString> heldAttempts = new HashSet<>();
     private final Set<List<Object>> refusals = new HashSet<>();
+    private final List<Event> events = new ArrayList<>();
+    private final Set<String> terminatedIds = new HashSet<>();
     private final List<DomainConfig> configs = new ArrayList<>();
     private DomainConfig config = DomainConfig.getDefaultInstance();
     /** A capacity may be lowered below the load of the past. */
@@ -96,8 +100,35 @@ public final class DomainModel {
                         .map(LinkCapacity::getId)
                         .toList());
             }
+            case Event event -> events.add(event);
+            case Termination termination -> terminatedIds.add(termination.getReservationId());
             default -> {}
         }
+    }
+
+    private boolean hasOutage(String linkId, long startS, long endS) {
+        return config.getOutagesList().stream()
+                .anyMatch(outage -> outage.getLink().equals(linkId)
+                        && !outage.hasWithdrawnAtS()
+                        && outage.getStartS() < endS
+                        && startS < outage.getEndS());
+    }
+
+    /** Returns the events of the customer and of the operators, in the order of the log. */
+    public List<Event> listEvents() {
+        return events;
+    }
+
+    boolean hasTerminated(String reservationId) {
+        return terminatedIds.contains(reservationId);
+    }
+
+    List<Allocation> listAllocations() {
+        return List.copyOf(allocations.values());
+    }
+
+    DomainConfig getConfig() {
+        return config;
     }
 
     private void addHold(ByteString key, Hold hold) {
@@ -110,7 +141,12 @@ public final class DomainModel {
         heldAttempts.add(hold.getAttempt());
         Allocation allocation = hold.getAllocation();
         checkCapacity(allocation.getLinksList());
-
+        verify(
+                allocation.getLinksList().stream()
+                        .noneMatch(linkId -> hasOutage(linkId, allocation.getStartS(), allocation.getEndS())),
+                "%s holds %s during an outage",
+                id,
+                allocation);
         Pricing pricing = config.getTerms().getPricing();
         long durationS = allocation.getEndS() - allocation.getStartS();
         long rateMicros = pricing.getRatesList().stream()
@@ -158,6 +194,7 @@ public final class DomainModel {
             verify(
                     refusal.getReason() != Refusal.Reason.CAPACITY
                             || refusal.getRule().equals("group")
+                            || hasOutage(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
                             || computeUncommittedMbps(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
                                     < attempt.getMbps(),
                     "%s refuses for capacity although committed reservations leave room for %s",

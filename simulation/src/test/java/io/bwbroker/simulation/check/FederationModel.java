@@ -26,6 +26,7 @@ import java.util.Set;
 /** The committed state of all domains, with the invariants that span domains or concern signals. */
 public final class FederationModel implements Observer {
     private final Map<String, DomainModel> domains = new LinkedHashMap<>();
+    private final Set<String> writtenOffIds = new HashSet<>();
     private final Set<ByteString> abortedAttempts = new HashSet<>();
     /** By reservation ID, the attempt for which any leader has sent COMMIT or any domain has charged. */
     private final Map<String, ByteString> decidedAttempts = new HashMap<>();
@@ -45,6 +46,11 @@ public final class FederationModel implements Observer {
         return domains.values();
     }
 
+    /** Exempts the attempts that cross the domain from the invariants that span domains. */
+    public void markWrittenOff(String id) {
+        writtenOffIds.add(id);
+    }
+
     public int countHolds() {
         return domains.values().stream()
                 .mapToInt(domain -> domain.listHolds().size())
@@ -59,7 +65,7 @@ public final class FederationModel implements Observer {
         domain.checkGroups();
         for (Hold hold : earlierHolds) {
             ByteString decidedKey = decidedAttempts.get(hold.getAllocation().getReservationId());
-            if (hold.getAttempt().equals(decidedKey)) {
+            if (hold.getAttempt().equals(decidedKey) && isHonest(Envelope.parseAttempt(decidedKey))) {
                 checkHeldOrCharged(domain, decidedKey);
             }
         }
@@ -169,10 +175,14 @@ public final class FederationModel implements Observer {
     }
 
     boolean isHonest(Reservation reservation) {
-        return reservation.getHopsList().stream().allMatch(hop -> domains.containsKey(hop.getDomain()));
+        return reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
     }
 
     private boolean isHonest(Attempt attempt) {
-        return domains.keySet().containsAll(attempt.getDomainsList());
+        return attempt.getDomainsList().stream().allMatch(this::isHonest);
+    }
+
+    private boolean isHonest(String domainId) {
+        return domains.containsKey(domainId) && !writtenOffIds.contains(domainId);
     }
 }

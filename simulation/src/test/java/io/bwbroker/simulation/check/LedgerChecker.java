@@ -134,6 +134,11 @@ final class LedgerChecker {
         if (model.getDomain(originId).hasUndecidedReplacement(reservation.getRequestId())) {
             return;
         }
+        // A carrier that terminates frees its part before the origin knows.
+        if (committedPhase != Phase.RELEASED
+                && model.getDomains().stream().anyMatch(domain -> domain.hasTerminated(id))) {
+            return;
+        }
         if (committedPhase == Phase.RELEASING && reservation.getPhase() != Phase.RELEASED) {
             return;
         }

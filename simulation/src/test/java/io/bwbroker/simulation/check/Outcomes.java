@@ -28,13 +28,14 @@ public final class Outcomes {
         verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
     }
 
-    /** Clears what a release, an extension or a backup changes. */
+    /** Clears what a release, an extension, a backup or a disruption changes. */
     private static Reservation extractOutcome(Reservation reservation) {
         Reservation.Builder outcome = reservation.toBuilder()
                 .clearPhase()
                 .clearReleasedAtS()
                 .clearReplacedBy()
                 .clearExtensions()
+                .clearDisruptions()
                 .clearBackups();
         outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);
         return outcome.build();

@@ -46,15 +46,24 @@ final class RandomRun {
             while (seed % 3 != 0 && scheduler.drawBoolean(0.7)) {
                 scheduler.schedule(random.nextLong(burstDurationUs), workload::makeChange);
             }
+            while (seed % 5 < 2 && scheduler.drawBoolean(0.5)) {
+                scheduler.schedule(random.nextLong(burstDurationUs), workload::makeDisruption);
+            }
             while (scheduler.drawBoolean(faultProbability * 0.8)) {
                 scheduler.schedule(random.nextLong(2 * burstDurationUs), faults::injectFault);
             }
             scheduler.runForMs(burstDurationUs / 1000 + scheduler.drawDurationUs(1_000, 6_000_000) / 1000);
         }
         faults.stop();
+        if (seed % 5 < 2) {
+            // The holds of a reroute begin only when its notice has arrived.
+            federation.heal();
+            scheduler.runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        }
         checked.healAndCheckProgress();
         workload.checkRetriesAreFinal();
         checked.healAndCheckProgress();
+        checked.checkDisruptions();
         return checked;
     }
 

@@ -6,9 +6,12 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
 import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.check.CheckedClient;
@@ -82,6 +85,44 @@ final class RandomWorkload {
         }
         GroupCall group = groups.getLast();
         callNodes(group.originId, node -> client.reserveGroup(node, group.groupId, group.requests));
+    }
+
+    /** Declares or withdraws an outage, or terminates a reservation. */
+    void makeDisruption() {
+        Link link = scheduler.drawElement(spec.listLinks());
+        String outageId = "o" + random.nextInt(2);
+        int kind = random.nextInt(4);
+        if (kind == 0 && !setups.isEmpty()) {
+            Setup setup = scheduler.drawElement(setups);
+            String id = CheckedClient.getReservationId(setup.originId, setup.requestId);
+            spec.listDomainIds().stream()
+                    .filter(_ -> random.nextBoolean())
+                    .forEach(domainId -> callNodes(
+                            domainId,
+                            node -> client.<Termination>callBroker(
+                                    node,
+                                    "terminate",
+                                    (broker, callback) -> broker.terminate("operator", id, "unpaid", callback))));
+        } else if (kind == 1) {
+            callNodes(
+                    link.getA(),
+                    node -> client.<Boolean>callBroker(
+                            node,
+                            "withdrawOutage",
+                            (broker, callback) -> broker.withdrawOutage("operator", outageId, callback)));
+        } else {
+            long startS = drawHourS();
+            Outage outage = Outage.newBuilder()
+                    .setId(outageId)
+                    .setLink(link.getId())
+                    .setStartS(startS)
+                    .setEndS(startS + HOUR_S)
+                    .build();
+            callNodes(
+                    link.getA(),
+                    node -> client.<OutageStatus>callBroker(
+                            node, "putOutage", (broker, callback) -> broker.putOutage("operator", outage, callback)));
+        }
     }
 
     private ReservationRequest createReplacement(Setup old) {

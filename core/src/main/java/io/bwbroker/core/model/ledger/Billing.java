@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.ledger;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
@@ -67,6 +69,35 @@ public final class Billing {
                 .setReplacedSeq(old.getDecision().getSeq())
                 .setCarriedMicros(carriedMicros)
                 .setCreditMicros(feeMicros + carriedMicros);
+    }
+
+    /** Returns {@code segment} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
+    public static Segment addDisruptionCredits(Segment segment, List<Offer> offers, long releasedAtS) {
+        Allocation allocation = segment.getHold().getAllocation();
+        return Disruptions.affectInterval(segment.getDisruptionsList(), allocation.getStartS(), allocation.getEndS())
+                ? segment.toBuilder()
+                        .clearExtraCreditsMicros()
+                        .addAllExtraCreditsMicros(Lists.transform(
+                                offers,
+                                offer -> computeDisruptionCreditMicros(
+                                        offer, allocation, segment.getDisruptionsList(), releasedAtS)))
+                        .build()
+                : segment;
+    }
+
+    /**
+     * Returns what a domain credits beyond its tiers for a disrupted reservation: with them, its setup fee and all undelivered
+     * time. The share is rounded up, so that a route at the same rates costs the customer nothing more.
+     */
+    private static long computeDisruptionCreditMicros(
+            Offer offer, Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
+        long durationS = allocation.getEndS() - allocation.getStartS();
+        long deliveredMicros = BigInteger.valueOf(offer.getUsageMicros())
+                .multiply(BigInteger.valueOf(
+                        durationS - Disruptions.countUndeliveredS(allocation, disruptions, releasedAtS)))
+                .divide(BigInteger.valueOf(durationS))
+                .longValueExact();
+        return offer.getPriceMicros() - deliveredMicros - computeRefundMicros(offer, allocation, releasedAtS);
     }
 
     private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {

@@ -7,11 +7,19 @@ import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Document;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Lists a domain's records from a view of its store, on any thread. A visitor returns false to stop. */
@@ -41,6 +49,52 @@ public record History(KeyValueView view) {
                 visitor);
     }
 
+    /** Returns the unreleased segments whose allocation ends after {@code timeS} and passes {@code filter}, by start time. */
+    public List<Segment> listSegments(long timeS, Predicate<Allocation> filter) {
+        Set<ByteString> keyPrefixes = new LinkedHashSet<>();
+        scanAllocations(timeS, allocation -> {
+            if (filter.test(allocation)) {
+                keyPrefixes.add(createSegmentKeyPrefix(allocation));
+            }
+            return true;
+        });
+        List<Segment> segments = new ArrayList<>();
+        ByteString tablePrefix = Table.SEGMENT.getFirstKey();
+        for (ByteString prefix : keyPrefixes.contains(tablePrefix) ? Set.of(tablePrefix) : keyPrefixes) {
+            view.scan(prefix, prefix.concat(ByteString.fromHex("ff")), Segment.parser(), segment -> {
+                Allocation allocation = segment.getHold().getAllocation();
+                if (segment.hasHold()
+                        && !segment.hasReleasedAtS()
+                        && allocation.getEndS() > timeS
+                        && filter.test(allocation)) {
+                    segments.add(segment);
+                }
+                return true;
+            });
+        }
+        segments.sort(Comparator.comparingLong(
+                segment -> segment.getHold().getAllocation().getStartS()));
+        return segments;
+    }
+
+    /** Returns the rows of a table that has few. */
+    public <T extends MessageLite> List<T> listRows(Table table, Parser<T> parser) {
+        List<T> rows = new ArrayList<>();
+        view.scan(table.getFirstKey(), table.getEndKey(), parser, rows::add);
+        return rows;
+    }
+
+    /** {@code feed} is a customer, or empty for the operators. */
+    public List<Event> listEvents(String feed, long afterSeq, int maxCount) {
+        List<Event> events = new ArrayList<>();
+        view.scan(
+                StoreKeys.createEventKey(feed, afterSeq + 1),
+                StoreKeys.createEventKey(feed, Long.MAX_VALUE),
+                Event.parser(),
+                event -> events.add(event) && events.size() < maxCount);
+        return events;
+    }
+
     /** Visits the reservations of {@code customer} whose request ID sorts after {@code afterRequestId}. */
     public void scanReservations(String customer, String afterRequestId, Predicate<Reservation> visitor) {
         view.scan(
@@ -58,6 +112,19 @@ public record History(KeyValueView view) {
                 Table.DOCUMENT.getEndKey(),
                 Document.parser(),
                 document -> document.getName().startsWith(namePrefix) && visitor.test(document));
+    }
+
+    /** An allocation of format version 1 does not name its attempt, so its prefix is that of the whole table. */
+    private static ByteString createSegmentKeyPrefix(Allocation allocation) {
+        String reservationId = allocation.getReservationId();
+        return allocation.getIngress().isEmpty()
+                ? Table.SEGMENT.getFirstKey()
+                : Table.SEGMENT.createKey(Attempt.newBuilder()
+                        .setTerm(allocation.getAttemptTerm())
+                        .setSequence(allocation.getAttemptSequence())
+                        .addDomains(reservationId.substring(0, reservationId.indexOf('/')))
+                        .build()
+                        .toByteString());
     }
 
     private <T extends MessageLite> void scanAfter(Table table, long afterSeq, Parser<T> parser, Predicate<T> visitor) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The key layout of the store. The first byte names the table; keys from 0xF0 on are left to the storage layer. */
@@ -26,14 +27,22 @@ public final class StoreKeys {
         DECISION('d', Layout.SEQUENCE),
         /** {@code ConfigChangeEntry} by seq. */
         CONFIG_CHANGE('e'),
+        /** {@code Event} of a customer, by customer and seq. */
+        CUSTOMER_EVENT('f', Layout.NAMED_SEQUENCES),
         /** One {@code DomainConfig}. */
         CONFIG('g'),
         /** {@code Hold} by seq, until it is resolved. */
         HOLD('h'),
+        /** {@code Reservation} by customer and request ID, while it is confirmed and has disruptions. */
+        IMPAIRED_RESERVATION('i'),
         /** {@code Group} by customer and group ID. */
         GROUP('j'),
+        /** {@code EventCursor} by customer. */
+        EVENT_CURSOR('k'),
         /** One {@code StateHeader}. */
         HEADER('m'),
+        /** {@code Event} of the operators, by seq. */
+        DOMAIN_EVENT('n', Layout.SEQUENCE),
         /** {@code Reservation} by customer and request ID, while it is undecided, committing or releasing. */
         OPEN_RESERVATION('o'),
         /** {@code Hold} by seq, from its release until its credit. */
@@ -51,6 +60,8 @@ public final class StoreKeys {
                 return SegmentKeys.createKey(getFirstKey().byteAt(0), attempt);
             }
         },
+        /** {@code Termination} by reservation ID. */
+        TERMINATION('x'),
         /** {@code Document} by name. */
         DOCUMENT('u'),
         /** {@code Hold} by the seq of the allocation that it replaces, while the two share load. */
@@ -131,6 +142,20 @@ public final class StoreKeys {
     /** The zero byte sorts a customer's reservations together, in the order of their request IDs. */
     public static ByteString createReservationKey(String customer, String requestId) {
         return ByteString.copyFromUtf8((char) Table.RESERVATION.prefix + customer + '\0' + requestId);
+    }
+
+    /** The empty {@code feed} is that of the operators, and any other that of a customer. */
+    public static ByteString createEventKey(String feed, long seq) {
+        if (feed.isEmpty()) {
+            return Table.DOMAIN_EVENT.createKey(seq);
+        }
+        byte[] name = feed.getBytes(StandardCharsets.UTF_8);
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(name.length + 10)
+                .put(Table.CUSTOMER_EVENT.prefix)
+                .put(name)
+                .put((byte) 0)
+                .putLong(seq)
+                .array());
     }
 
     public static ByteString createGroupKey(String customer, String groupId) {

@@ -32,7 +32,7 @@ public record ReservationQuery(
                 query.getString("after"),
                 query.getInteger("limit", 1, MAX_LIMIT, DEFAULT_LIMIT),
                 query.getChoice("outcome", List.of("pending", "confirmed", "refused")),
-                query.getChoice("state", List.of("scheduled", "active", "ended", "releasing", "released")),
+                query.getChoice("state", List.of("scheduled", "active", "impaired", "ended", "releasing", "released")),
                 query.getString("source"),
                 query.getString("destination"),
                 label.substring(0, Math.max(0, colonIndex)),

@@ -1,0 +1,176 @@
+package io.bwbroker.core.disruption;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.state.ConfigChanges;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
+import io.bwbroker.proto.Segment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Declares and withdraws the outages of this domain's links, and has the origins of the affected reservations told. */
+public final class OutageHandler {
+    /** The notices are repeated for an origin that has lost them in a restore. */
+    private static final long REPETITION_INTERVAL_MS = 60_000;
+
+    /** The actor of the change that removes a withdrawn outage. */
+    private static final String SYSTEM_ACTOR = "bwbroker";
+
+    private final LeaderContext context;
+    private final NoticeSender notices;
+
+    public OutageHandler(LeaderContext context, NoticeSender notices) {
+        this.context = context;
+        this.notices = notices;
+        context.getConfig().getMessage().getOutagesList().forEach(outage -> announce(outage, _ -> {}));
+    }
+
+    /** An outage with the same ID and other values is withdrawn. */
+    public void putOutage(String actor, Outage request, Call<OutageStatus> call) {
+        Outage existing = findOutage(request.getId());
+        if (existing != null && existing.toBuilder().clearSerial().build().equals(request)) {
+            getOutage(request.getId(), call);
+            return;
+        }
+        Outage outage = request.toBuilder()
+                .setSerial(context.state().getHeader().getConfigChangeCount() + 1)
+                .build();
+        ConfigChanges.append(
+                context, actor, ConfigChange.newBuilder().setPutOutage(outage).build());
+        if (existing != null) {
+            withdraw(actor, existing);
+        }
+        announce(outage, segments -> call.succeed(createStatus(outage, segments)));
+    }
+
+    public void getOutage(String id, Call<OutageStatus> call) {
+        Outage outage = getExisting(id);
+        listAffected(outage, segments -> call.succeed(createStatus(outage, segments)));
+    }
+
+    public void withdrawOutage(String actor, String id, Call<Boolean> call) {
+        withdraw(actor, getExisting(id));
+        call.completeAfterBarrier(new Reply.Success<>(true));
+    }
+
+    private void withdraw(String actor, Outage outage) {
+        Outage withdrawn =
+                outage.toBuilder().setWithdrawnAtS(context.getTimeMs() / 1000).build();
+        ConfigChanges.append(
+                context,
+                actor,
+                ConfigChange.newBuilder().setPutOutage(withdrawn).build());
+        announce(withdrawn, _ -> {});
+    }
+
+    /** A hold that is there now may commit later, and no other can be placed. */
+    private void announce(Outage outage, Consumer<List<Segment>> onListed) {
+        List<Hold> holds = context.state().getHolds().getHolds().stream()
+                .filter(hold -> isAffected(hold.getAllocation(), outage))
+                .toList();
+        listAffected(outage, segments -> {
+            onListed.accept(segments);
+            if (isCurrent(outage)) {
+                sendNotices(
+                        outage,
+                        Stream.concat(segments.stream().map(Segment::getHold), holds.stream())
+                                .map(Hold::getAttempt)
+                                .distinct()
+                                .toList());
+            }
+        });
+    }
+
+    private void sendNotices(Outage outage, List<ByteString> attempts) {
+        Disruption disruption = Disruption.newBuilder()
+                .setDomain(context.domainId())
+                .setLink(outage.getLink())
+                .setSerial(outage.getSerial())
+                .setStartS(outage.getStartS())
+                .setEndS(Disruptions.getEndS(outage))
+                .build();
+        Set<ByteString> unanswered = new HashSet<>(attempts);
+        for (ByteString attempt : attempts) {
+            notices.addNotice(LocalAttempt.parseStored(attempt, context.domainId()), disruption, () -> {}, () -> {
+                unanswered.remove(attempt);
+                if (unanswered.isEmpty()) {
+                    onAllNoted(outage);
+                }
+            });
+        }
+        if (attempts.isEmpty()) {
+            onAllNoted(outage);
+        }
+    }
+
+    private void onAllNoted(Outage outage) {
+        if (!isCurrent(outage)) {
+            return;
+        }
+        if (outage.hasWithdrawnAtS()) {
+            ConfigChanges.append(
+                    context,
+                    SYSTEM_ACTOR,
+                    ConfigChange.newBuilder()
+                            .setRemoveOutage(outage.getSerial())
+                            .build());
+        } else if (outage.getEndS() > context.getTimeMs() / 1000) {
+            context.scheduler().schedule(REPETITION_INTERVAL_MS, () -> announce(outage, _ -> {}));
+        }
+    }
+
+    private void listAffected(Outage outage, Consumer<List<Segment>> onResult) {
+        context.readHistory(
+                history -> history.listSegments(outage.getStartS(), allocation -> isAffected(allocation, outage)),
+                onResult);
+    }
+
+    private boolean isCurrent(Outage outage) {
+        return context.getConfig().getMessage().getOutagesList().contains(outage);
+    }
+
+    private @Nullable Outage findOutage(String id) {
+        return context.getConfig().getMessage().getOutagesList().stream()
+                .filter(outage -> outage.getId().equals(id) && !outage.hasWithdrawnAtS())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Outage getExisting(String id) {
+        Outage outage = findOutage(id);
+        if (outage == null) {
+            throw new InvalidInputException(Reply.Kind.NOT_FOUND, "id", "this domain has no outage " + id);
+        }
+        return outage;
+    }
+
+    /** It goes by the declared end, because a withdrawal concerns everyone who was told. */
+    private static boolean isAffected(Allocation allocation, Outage outage) {
+        return allocation.getStartS() < outage.getEndS()
+                && allocation.getEndS() > outage.getStartS()
+                && allocation.getLinksList().contains(outage.getLink());
+    }
+
+    private static OutageStatus createStatus(Outage outage, List<Segment> segments) {
+        return OutageStatus.newBuilder()
+                .setOutage(outage)
+                .addAllAffected(
+                        Lists.transform(segments, segment -> segment.getHold().getAllocation()))
+                .build();
+    }
+}

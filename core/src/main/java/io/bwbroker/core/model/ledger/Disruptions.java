@@ -1,0 +1,60 @@
+package io.bwbroker.core.model.ledger;
+
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Reservation;
+import java.util.Comparator;
+import java.util.List;
+
+/** What follows from the outages and the termination of one reservation. */
+public final class Disruptions {
+    /** Of one reservation, with its termination. */
+    public static final int MAX_COUNT = 16;
+
+    private Disruptions() {}
+
+    public static boolean isTermination(Disruption disruption) {
+        return disruption.getLink().isEmpty();
+    }
+
+    public static boolean overlaps(Disruption disruption, long startS, long endS) {
+        return Math.max(startS, disruption.getStartS()) < Math.min(endS, disruption.getEndS());
+    }
+
+    /** Returns when {@code outage} ends, or has ended by its withdrawal. */
+    public static long getEndS(Outage outage) {
+        return outage.hasWithdrawnAtS()
+                ? Math.clamp(outage.getWithdrawnAtS(), outage.getStartS(), outage.getEndS())
+                : outage.getEndS();
+    }
+
+    /** Returns the links that are out during a part of {@code reservation} after {@code timeS}. */
+    public static List<String> listFailedLinks(Reservation reservation, long timeS) {
+        return reservation.getDisruptionsList().stream()
+                .filter(disruption -> !isTermination(disruption)
+                        && overlaps(disruption, Math.max(timeS, reservation.getStartS()), reservation.getEndS()))
+                .map(Disruption::getLink)
+                .toList();
+    }
+
+    /** Returns whether a carrier has failed to deliver, or will, at any time of {@code [startS, endS)}. */
+    public static boolean affectInterval(List<Disruption> disruptions, long startS, long endS) {
+        return disruptions.stream().anyMatch(disruption -> overlaps(disruption, startS, endS));
+    }
+
+    /** Returns the seconds of {@code allocation} that are disrupted or follow {@code releasedAtS}. */
+    static long countUndeliveredS(Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
+        long deliveryEndS = Math.clamp(releasedAtS, allocation.getStartS(), allocation.getEndS());
+        long undeliveredS = allocation.getEndS() - deliveryEndS;
+        long countedUntilS = allocation.getStartS();
+        for (Disruption disruption : disruptions.stream()
+                .sorted(Comparator.comparingLong(Disruption::getStartS))
+                .toList()) {
+            long startS = Math.clamp(disruption.getStartS(), countedUntilS, deliveryEndS);
+            countedUntilS = Math.clamp(disruption.getEndS(), startS, deliveryEndS);
+            undeliveredS += countedUntilS - startS;
+        }
+        return undeliveredS;
+    }
+}

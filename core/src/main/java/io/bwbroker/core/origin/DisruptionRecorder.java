@@ -1,0 +1,131 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Records at the origin what a domain of the path reports about a reservation: an outage, its withdrawal, or a termination. */
+public final class DisruptionRecorder {
+    /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
+    private static final long MAX_BACKDATING_S = 86_400;
+
+    private final LeaderContext context;
+    private final Coordinator coordinator;
+    private final Rerouter rerouter;
+
+    /** Nothing is rerouted while {@code operating} is false. */
+    public DisruptionRecorder(LeaderContext context, Coordinator coordinator, BooleanSupplier operating) {
+        this.context = context;
+        this.coordinator = coordinator;
+        this.rerouter = new Rerouter(context, coordinator, operating);
+    }
+
+    /** {@code onRecorded} runs once nothing remains to be done about the notice. If it does not, the notice must be repeated. */
+    public void recordDisruption(LocalAttempt local, Disruption disruption, Runnable onRecorded) {
+        ByteString key = StoreKeys.createReservationKey(
+                local.attempt().getCustomer(), local.attempt().getRequestId());
+        Runnable answer = () -> context.log().getOpenEntry().afterCommit(onRecorded);
+        context.runWhenResident(key, () -> {
+            Reservation reservation = context.log().findReservation(key);
+            if (reservation != null && reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+                return;
+            }
+            if (reservation == null
+                    || reservation.getPhase() == Reservation.Phase.RELEASED
+                    || !reservation.getAttempt().equals(local.key())) {
+                answer.run();
+            } else if (Disruptions.isTermination(disruption)) {
+                terminate(key, reservation, disruption, answer);
+            } else if (reservation.getPhase() != Reservation.Phase.COMMITTING) {
+                recordOutage(key, reservation, disruption);
+                answer.run();
+            }
+        });
+    }
+
+    private void terminate(ByteString key, Reservation reservation, Disruption disruption, Runnable answer) {
+        boolean abandoned = reservation.getPhase() == Reservation.Phase.COMMITTING
+                && !disruption.getWrittenOffDomain().isEmpty();
+        if (!abandoned
+                && (reservation.getPhase() != Reservation.Phase.CONFIRMED
+                        || context.state().findUndecidedChange(key) != null)) {
+            return;
+        }
+        long nowS = context.getTimeMs() / 1000;
+        Reservation terminated = reservation.toBuilder()
+                .setNeverConfirmed(abandoned)
+                .addDisruptions(
+                        abandoned
+                                ? disruption.toBuilder()
+                                        .setStartS(Math.min(nowS, reservation.getStartS()))
+                                        .build()
+                                : boundStart(disruption))
+                .build();
+        coordinator
+                .startCompletion(
+                        key, Completion.beginRelease(context, terminated, nowS).build(), false)
+                .addContinuation(answer);
+        if (abandoned && reservation.getRequest().hasReplaces()) {
+            // The release of the replaced reservation has waited for this commit.
+            coordinator.resumeOpenReservations(false);
+        }
+    }
+
+    private void recordOutage(ByteString key, Reservation reservation, Disruption outage) {
+        List<Disruption> disruptions = new ArrayList<>(reservation.getDisruptionsList());
+        int index = Iterables.indexOf(
+                disruptions,
+                known -> known.getDomain().equals(outage.getDomain()) && known.getSerial() == outage.getSerial());
+        // An outage only ever shrinks, so the order of its notices does not matter.
+        boolean changed = index < 0
+                ? Disruptions.overlaps(outage, reservation.getStartS(), reservation.getEndS())
+                : outage.getEndS() < disruptions.get(index).getEndS();
+        if (!changed || reservation.getPhase() != Reservation.Phase.CONFIRMED) {
+            return;
+        }
+        LogRecord.Builder record = LogRecord.newBuilder();
+        if (index >= 0) {
+            disruptions.set(
+                    index,
+                    disruptions.get(index).toBuilder().setEndS(outage.getEndS()).build());
+        } else {
+            disruptions.removeIf(known -> !Disruptions.overlaps(known, reservation.getStartS(), reservation.getEndS()));
+            disruptions.add(
+                    disruptions.size() < Disruptions.MAX_COUNT - 1
+                            ? boundStart(outage)
+                            : createHull(boundStart(outage), disruptions.removeLast()));
+            record.setImpairment(true);
+        }
+        Reservation impaired = reservation.toBuilder()
+                .clearDisruptions()
+                .addAllDisruptions(disruptions)
+                .build();
+        context.log().append(record.setReservation(impaired));
+        if (index < 0) {
+            rerouter.add(key, impaired);
+        }
+    }
+
+    private Disruption boundStart(Disruption disruption) {
+        return disruption.toBuilder()
+                .setStartS(Math.max(disruption.getStartS(), context.getTimeMs() / 1000 - MAX_BACKDATING_S))
+                .build();
+    }
+
+    /** Errs in the customer's favour. */
+    private static Disruption createHull(Disruption later, Disruption earlier) {
+        return later.toBuilder()
+                .setStartS(Math.min(later.getStartS(), earlier.getStartS()))
+                .setEndS(Math.max(later.getEndS(), earlier.getEndS()))
+                .build();
+    }
+}

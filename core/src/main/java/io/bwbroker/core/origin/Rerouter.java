@@ -1,0 +1,197 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Replaces impaired reservations on other paths, the earliest start first. One that stays is released at its end, for its credit. */
+final class Rerouter {
+    private static final String REQUEST_ID_PREFIX = "reroute-";
+    private static final int MAX_RUNNING_COUNT = 256;
+    private static final long BUSY_RETRY_MS = 100;
+    private static final long MIN_RETRY_MS = 1000;
+    private static final long MAX_RETRY_MS = 300_000;
+
+    /** {@code retryMs} is the delay that follows a transient refusal. */
+    private record Task(ByteString key, long startS, long retryMs) {}
+
+    private final LeaderContext context;
+    private final Coordinator coordinator;
+    private final BooleanSupplier operating;
+    private final RequestResolver resolver;
+    private final Scheduler.PeriodicCheck startCheck;
+    private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
+    private final Set<ByteString> runningKeys = new HashSet<>();
+
+    Rerouter(LeaderContext context, Coordinator coordinator, BooleanSupplier operating) {
+        this.context = context;
+        this.coordinator = coordinator;
+        this.operating = operating;
+        this.resolver = new RequestResolver(context);
+        this.startCheck = context.scheduler().createPeriodicCheck(this::startTasks);
+        context.readHistory(
+                history -> history.listRows(Table.IMPAIRED_RESERVATION, Reservation.parser()),
+                reservations ->
+                        reservations.forEach(reservation -> add(Relations.createKey(reservation), reservation)));
+    }
+
+    void add(ByteString key, Reservation reservation) {
+        addLater(new Task(key, reservation.getStartS(), MIN_RETRY_MS), 0);
+    }
+
+    private void addLater(Task task, long delayMs) {
+        context.scheduler().schedule(delayMs, () -> {
+            tasks.add(task);
+            startCheck.ensureScheduled();
+        });
+    }
+
+    private boolean startTasks() {
+        while (operating.getAsBoolean() && runningKeys.size() < MAX_RUNNING_COUNT && !tasks.isEmpty()) {
+            runTask(tasks.remove());
+        }
+        return !tasks.isEmpty();
+    }
+
+    private void runTask(Task task) {
+        Reservation reservation = context.log().findReservation(task.key);
+        if (reservation == null
+                || reservation.getPhase() != Reservation.Phase.CONFIRMED
+                || !Disruptions.affectInterval(
+                        reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS())) {
+            return;
+        }
+        long nowS = context.getTimeMs() / 1000;
+        List<String> failedLinks = Disruptions.listFailedLinks(reservation, nowS);
+        if (isChanging(reservation)) {
+            addLater(task, BUSY_RETRY_MS);
+        } else if (nowS >= reservation.getEndS()) {
+            coordinator.startCompletion(
+                    task.key,
+                    Completion.beginRelease(context, reservation, nowS).build(),
+                    false);
+        } else if (failedLinks.isEmpty() || !reservation.getPathList().containsAll(failedLinks)) {
+            // No path avoids an access link.
+            awaitEnd(task, reservation);
+        } else {
+            startReplacement(task, reservation);
+        }
+    }
+
+    /** A primary and its backups are rerouted one at a time, so that each avoids the path that the other ends up on. */
+    private boolean isChanging(Reservation reservation) {
+        Relations relations = coordinator.getRelations();
+        Reservation primary = context.log()
+                .findReservation(StoreKeys.createReservationKey(
+                        reservation.getCustomer(),
+                        Requests.getEffective(reservation).getDiverseFrom()));
+        return Stream.concat(
+                        Stream.of(
+                                reservation,
+                                relations.findRoot(reservation),
+                                primary == null ? reservation : relations.findSuccessor(primary)),
+                        relations.listBackups(reservation).stream())
+                .map(Relations::createKey)
+                .anyMatch(key -> context.state().findUndecidedChange(key) != null
+                        || context.state().findOpenReservation(key) instanceof Reservation open
+                                && open.getPhase() == Reservation.Phase.COMMITTING);
+    }
+
+    private void startReplacement(Task task, Reservation old) {
+        Reservation reservation;
+        RouteSearch search;
+        try {
+            reservation = resolver.resolve(old.getCustomer(), createRequestId(old.getCustomer()), createRequest(old));
+            search = resolver.createRouteSearch(reservation);
+        } catch (InvalidInputException e) {
+            context.environment()
+                    .logEvent(
+                            "reroute_failed",
+                            Identifiers.createReservationId(context.domainId(), old.getCustomer(), old.getRequestId()),
+                            String.valueOf(e.getMessage()));
+            retry(task, old);
+            return;
+        }
+        Setup setup = new Setup(
+                coordinator,
+                Relations.createKey(reservation),
+                reservation,
+                search,
+                coordinator.getFlowControl().admitRecordedSetups(reservation, 1));
+        runningKeys.add(setup.reservationKey);
+        setup.addContinuation(
+                () -> context.scheduler().enqueue(() -> finishReplacement(task, old, setup.reservationKey)));
+        // A replacement that waits for an unreachable domain must not keep the others waiting.
+        context.scheduler().schedule(MIN_RETRY_MS, () -> runningKeys.remove(setup.reservationKey));
+        context.log().append(LogRecord.newBuilder().setReservation(reservation));
+        coordinator.startNegotiation(setup);
+    }
+
+    private void finishReplacement(Task task, Reservation old, ByteString key) {
+        runningKeys.remove(key);
+        Reservation replacement = Objects.requireNonNull(context.log().findReservation(key));
+        Refusal.Reason reason = replacement.getRefusal().getReason();
+        if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
+            retry(task, old);
+        } else if (replacement.hasRefusal()) {
+            awaitEnd(task, old);
+        }
+        startTasks();
+    }
+
+    private void retry(Task task, Reservation reservation) {
+        addLater(
+                new Task(task.key, task.startS, Math.min(2 * task.retryMs, MAX_RETRY_MS)),
+                Math.min(task.retryMs, getRemainingMs(reservation)));
+    }
+
+    private void awaitEnd(Task task, Reservation reservation) {
+        addLater(task, getRemainingMs(reservation));
+    }
+
+    private long getRemainingMs(Reservation reservation) {
+        return Math.max(BUSY_RETRY_MS, reservation.getEndS() * 1000 - context.getTimeMs());
+    }
+
+    /** The new total and what stays charged of {@code old} together stay within its price limit, or else its total. */
+    private ReservationRequest createRequest(Reservation old) {
+        ReservationRequest oldRequest = Requests.getEffective(old);
+        long creditMicros = Completion.beginRelease(context, old, context.getTimeMs() / 1000).getHopsList().stream()
+                .mapToLong(Hop::getCreditMicros)
+                .sum();
+        long limitMicros = oldRequest.hasMaxPriceMicros() ? oldRequest.getMaxPriceMicros() : old.getTotalMicros();
+        return ReservationRequest.newBuilder()
+                .setReplaces(old.getRequestId())
+                .setReroute(true)
+                .setMaxPriceMicros(limitMicros - old.getTotalMicros() + creditMicros)
+                .setImplicitPriceLimit(!oldRequest.hasMaxPriceMicros() || oldRequest.getImplicitPriceLimit())
+                .build();
+    }
+
+    private String createRequestId(String customer) {
+        String requestId = REQUEST_ID_PREFIX + coordinator.takeSequence();
+        return context.log().findReservation(StoreKeys.createReservationKey(customer, requestId)) == null
+                ? requestId
+                : createRequestId(customer);
+    }
+}

@@ -1,0 +1,93 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.EventCursor;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.StateHeaderOrBuilder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Writes the event feeds, as a consequence of the records that cause them. The operators' feed has the empty name. */
+public final class EventTable {
+    /** No feed grows by this many events in a millisecond, so a floor from the clock exceeds every seq that was lost. */
+    static final long SEQS_PER_MS = 1000;
+
+    private final Map<String, Long> lastSeqsByCustomer = new HashMap<>();
+    private Consumer<String> listener = _ -> {};
+
+    /** {@code newListener} receives the feed of each event as its record is applied. It must not append to the log. */
+    public void setListener(Consumer<String> newListener) {
+        listener = newListener;
+    }
+
+    /** Returns the seq of the last event in {@code feed}, which may not be committed yet. */
+    public long getLastSeq(String feed, StateHeaderOrBuilder header) {
+        return feed.isEmpty() ? header.getDomainEventSeq() : lastSeqsByCustomer.getOrDefault(feed, 0L);
+    }
+
+    void load(KeyValueView store) {
+        new History(store)
+                .listRows(Table.EVENT_CURSOR, EventCursor.parser())
+                .forEach(cursor -> lastSeqsByCustomer.put(cursor.getFeed(), cursor.getLastSeq()));
+    }
+
+    void addAllocationEvent(
+            Event.Type type, Allocation allocation, StateHeader.Builder header, Transaction transaction) {
+        if (transaction.getTimeMs() != 0) {
+            header.setDomainEventSeq(
+                    append("", Event.newBuilder().setType(type).setAllocation(allocation), header, transaction));
+        }
+    }
+
+    /** Adds the event of a reservation that has reached a final phase, or has been impaired in one. */
+    void addReservationEvent(
+            Reservation reservation, boolean impaired, StateHeader.Builder header, Transaction transaction) {
+        Event.Type type = impaired ? Event.Type.IMPAIRED : getType(reservation);
+        if (transaction.getTimeMs() != 0 && type != Event.Type.TYPE_UNSPECIFIED) {
+            String customer = reservation.getCustomer();
+            long previousSeq = getLastSeq(customer, header);
+            long seq = append(
+                    customer,
+                    Event.newBuilder().setType(type).setRequestId(reservation.getRequestId()),
+                    header,
+                    transaction);
+            lastSeqsByCustomer.put(customer, seq);
+            transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
+            transaction.put(
+                    Table.EVENT_CURSOR.createKey(reservation.getCustomerBytes()),
+                    EventCursor.newBuilder().setFeed(customer).setLastSeq(seq).build());
+        }
+    }
+
+    private long append(String feed, Event.Builder event, StateHeader.Builder header, Transaction transaction) {
+        long seq = Math.max(getLastSeq(feed, header), header.getEventSeqFloor()) + 1;
+        transaction.append(
+                StoreKeys.createEventKey(feed, seq),
+                event.setSeq(seq).setTimeMs(transaction.getTimeMs()).build(),
+                /* visible= */ false);
+        listener.accept(feed);
+        return seq;
+    }
+
+    private static Event.Type getType(Reservation reservation) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED -> Event.Type.CONFIRMED;
+            case REFUSED -> Event.Type.REFUSED;
+            case RELEASED ->
+                !reservation.getReplacedBy().isEmpty()
+                        ? Event.Type.REPLACED
+                        : reservation.getDisruptionsList().stream().anyMatch(Disruptions::isTermination)
+                                ? Event.Type.TERMINATED
+                                : Event.Type.RELEASED;
+            case UNDECIDED, COMMITTING, RELEASING, UNRECOGNIZED -> Event.Type.TYPE_UNSPECIFIED;
+        };
+    }
+}

@@ -1,0 +1,90 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Reservation;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks the event feeds, outages and terminations of a federation in which nothing is in progress. */
+final class DisruptionChecker {
+    private DisruptionChecker() {}
+
+    static void checkDomain(FederationModel model, DomainModel domain) {
+        checkCustomerFeed(model, domain);
+        Set<Allocation> allocated = new HashSet<>();
+        long seq = 0;
+        for (Event event : domain.listEvents()) {
+            if (event.hasAllocation()) {
+                verify(
+                        event.getSeq() == ++seq
+                                && (event.getType() == Event.Type.ALLOCATED
+                                        ? allocated.add(event.getAllocation())
+                                        : allocated.remove(event.getAllocation())),
+                        "%s has the unexpected %s",
+                        domain.getId(),
+                        event);
+            }
+        }
+        verify(
+                allocated.equals(Set.copyOf(domain.listAllocations())),
+                "the feed of %s gives %s",
+                domain.getId(),
+                allocated);
+        for (Outage outage : domain.getConfig().getOutagesList()) {
+            verify(!outage.hasWithdrawnAtS(), "%s keeps the withdrawn %s", domain.getId(), outage);
+            for (Allocation allocation : allocated) {
+                if (allocation.getLinksList().contains(outage.getLink())
+                        && allocation.getStartS() < outage.getEndS()
+                        && outage.getStartS() < allocation.getEndS()) {
+                    String id = allocation.getReservationId();
+                    verify(
+                            model.getDomain(id.split("/")[0]).findReservation(id).getDisruptionsList().stream()
+                                    .anyMatch(known -> known.getSerial() == outage.getSerial()),
+                            "the origin of %s does not know of %s",
+                            id,
+                            outage);
+                }
+            }
+        }
+    }
+
+    private static void checkCustomerFeed(FederationModel model, DomainModel domain) {
+        ListMultimap<String, Event.Type> typesByRequestId = ArrayListMultimap.create();
+        long seq = 0;
+        for (Event event : domain.listEvents()) {
+            if (!event.hasAllocation()) {
+                verify(event.getSeq() == ++seq, "%s skips a seq before %s", domain.getId(), event);
+                typesByRequestId.put(event.getRequestId(), event.getType());
+            }
+        }
+        domain.getReservations().forEach((id, reservation) -> {
+            String types = typesByRequestId.get(reservation.getRequestId()).stream()
+                    .map(Event.Type::name)
+                    .collect(Collectors.joining(" "));
+            String confirmed = "CONFIRMED"
+                    + (reservation.getDisruptionsList().stream()
+                                    .anyMatch(known -> !known.getLink().isEmpty())
+                            ? "( IMPAIRED)+"
+                            : "");
+            String expected = switch (reservation.getPhase()) {
+                case REFUSED -> "REFUSED";
+                case RELEASED ->
+                    confirmed + (reservation.getReplacedBy().isEmpty() ? " (RELEASED|TERMINATED)" : " REPLACED");
+                default -> confirmed;
+            };
+            verify(types.matches(expected), "the events of %s are %s, not %s", id, types, expected);
+            verify(
+                    reservation.getPhase() == Reservation.Phase.RELEASED
+                            || model.getDomains().stream().noneMatch(other -> other.hasTerminated(id)),
+                    "%s was terminated but is not released",
+                    id);
+        });
+    }
+}

@@ -1,0 +1,325 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.DomainView.LinkLoad;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Event.Type;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.RefundTier;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
+import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DisruptionTest {
+    private static final long EPOCH_S = Scheduler.EPOCH_MS / 1000;
+
+    private final FederationSpec spec = Scenario.createChain();
+    private Scenario scenario;
+
+    @Test
+    void runningFeedIsReroutedAtNoExtraCostWhateverTheTiers() {
+        spec.addLink("spare", "d1", "d2", Scenario.CAPACITY_MBPS);
+        keepEverything();
+        Reservation old =
+                book(request().setPath(Path.newBuilder().addLinks("l0").addLinks("l1")));
+        scenario.runForMs(1_234_000);
+
+        assertThat(putOutage("d2", "l1", 1_300, 7_200).getAffectedList())
+                .extracting(Allocation::getReservationId)
+                .containsExactly("d0/jelvane/old");
+        scenario.runForMs(500);
+
+        Reservation rerouted = get(get("old").getReplacedBy());
+        assertThat(rerouted.getPathList()).containsExactly("l0", "spare");
+        assertThat(List.of(rerouted.getStartS(), rerouted.getEndS()))
+                .containsExactly(get("old").getReleasedAtS(), old.getEndS());
+        assertThat(sumCredits("old") - rerouted.getTotalMicros()).isBetween(0L, 3L);
+        assertThat(listEventTypes()).containsExactly(Type.CONFIRMED, Type.IMPAIRED, Type.REPLACED, Type.CONFIRMED);
+        finish(Phase.RELEASED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dearerRouteNeedsAPriceLimitThatCoversIt(boolean generous) {
+        spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
+        book(generous ? request().setMaxPriceMicros(1_000_000_000) : request());
+
+        putOutage("d0", "direct", 0, 7_200);
+        scenario.runForMs(1_000);
+
+        assertThat(listEventTypes()).endsWith(generous ? Type.CONFIRMED : Type.REFUSED);
+        finish(generous ? Phase.RELEASED : Phase.CONFIRMED);
+    }
+
+    @Test
+    void rerouteKeepsThePrimaryDiverseFromItsBackup() {
+        spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
+        book(request().setMbps(1_000).setMaxPriceMicros(1_000_000_000));
+        scenario.reserve("backup", request().setMbps(1_000).setDiverseFrom("old"));
+
+        putOutage("d0", "direct", 0, 7_200);
+        scenario.runForMs(1_000);
+
+        assertThat(listEventTypes()).endsWith(Type.IMPAIRED, Type.REFUSED);
+        finish(Phase.CONFIRMED);
+    }
+
+    @Test
+    void feedThatStaysIsCreditedTheOutageUntilItsWithdrawal() {
+        keepEverything();
+        book(request());
+        putOutage("d2", "l1", 600, 3_000);
+        scenario.runForMs(1_500_000 - scenario.federation.getScheduler().getTimeMs());
+        scenario.dropTypes(Signal.Type.DISRUPTED);
+        this.<Boolean>call("d2", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        scenario.crashLeader("d2");
+        scenario.crashLeader("d0");
+        scenario.dropTypes();
+        scenario.federation.heal();
+        scenario.runForMs(2_200_000);
+
+        for (String domainId : spec.listDomainIds()) {
+            Offer offer = scenario.getModel(domainId)
+                    .findSegment(get("old").getAttempt())
+                    .getHold()
+                    .getOffer();
+            assertThat(scenario.getModel(domainId)
+                            .listCredits("d0/jelvane/old")
+                            .getFirst()
+                            .getAmountMicros())
+                    .isEqualTo(offer.getPriceMicros() - offer.getUsageMicros() * 3 / 4);
+        }
+        finish(Phase.RELEASED);
+    }
+
+    @Test
+    void holdThatCommitsAfterTheDeclarationIsImpairedToo() {
+        start();
+        scenario.dropTypes(Signal.Type.HELD);
+        scenario.reserve("old", request());
+        assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedList()).isEmpty();
+
+        finish(Phase.CONFIRMED);
+        assertThat(listEventTypes()).contains(Type.IMPAIRED);
+        assertThat(scenario.reserve("late", 1).getValue().getRefusal().getLink())
+                .isEqualTo("l1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d0", "d1", "d2"})
+    void anyCarrierTerminatesInEveryDomain(String domainId) {
+        keepEverything();
+        Reservation old = book(request().setStartS(EPOCH_S + 36_000));
+
+        assertThat(terminate(domainId).getValue().getComplete()).isTrue();
+
+        assertThat(sumCredits("old")).isEqualTo(old.getTotalMicros());
+        assertThat(get("old").getDisruptionsList())
+                .extracting(Disruption::getDomain, Disruption::getReason)
+                .containsExactly(tuple(domainId, "unpaid"));
+        assertThat(listEventTypes()).containsExactly(Type.CONFIRMED, Type.TERMINATED);
+        assertThat(terminate(domainId).getValue().getComplete()).isTrue();
+        finish(Phase.RELEASED);
+    }
+
+    @Test
+    void terminationFreesDownstreamWhileTheOriginIsSilentAndSurvivesAFailover() {
+        book(request());
+        scenario.dropSignals(envelope -> envelope.to().equals("d0"));
+
+        assertThat(terminate("d1").getValue().getComplete()).isFalse();
+
+        assertThat(scenario.getModel("d2").listAllocations("d0/jelvane/old")).isEmpty();
+        scenario.crashLeader("d1");
+        finish(Phase.RELEASED);
+    }
+
+    @Test
+    void writtenOffHoldIsNeverConfirmedWhenTheNeighbourReturns() {
+        start();
+        scenario.dropTypes(Signal.Type.COMMIT);
+        scenario.reserve("old", Scenario.CAPACITY_MBPS);
+        assertThat(writeOff("d1", "d0").getReply()).isInstanceOf(Reply.Failure.class);
+        disconnect("d1", "d0");
+
+        Call<Reservation> blocked =
+                scenario.client.reserve(scenario.getLeader("d1"), "blocked", Scenario.createRequest("d1", "d2", 1));
+        scenario.runForMs(4_500);
+        assertThat(blocked.getValue().getRefusal())
+                .returns("l1", Refusal::getLink)
+                .returns("d2", Refusal::getDomain);
+
+        assertThat(writeOff("d1", "d0").getValue().getHoldCount()).isEqualTo(1);
+        assertThat(scenario.getModel("d2").listHolds()).isEmpty();
+        scenario.dropTypes();
+        scenario.federation.heal();
+        scenario.runForMs(10_000);
+        assertThat(get("old").getPhase()).isEqualTo(Phase.COMMITTING);
+        assertThat(scenario.getModel("d1").listCharges("d0/jelvane/old")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"d0, d1", "d1, d2"})
+    void writeOffOfADownstreamNeighbourReleasesAsFarAsTheBorder(String domainId, String neighbourId) {
+        book(request());
+        scenario.dropSignals(envelope -> envelope.to().equals(neighbourId));
+        disconnect(domainId, neighbourId);
+
+        assertThat(writeOff(domainId, neighbourId).getValue().getAllocationCount())
+                .isEqualTo(1);
+        scenario.runForMs(3_000);
+
+        assertThat(get("old").getPhase()).isEqualTo(Phase.RELEASED);
+        assertThat(scenario.getModel(domainId).listCredits("d0/jelvane/old")).hasSize(1);
+        assertThat(scenario.getModel(neighbourId).listCredits("d0/jelvane/old")).isEmpty();
+    }
+
+    @Test
+    void linkAndCarrierAreRemovedOnlyWhenUnused() {
+        book(request());
+        List<ConfigChange> removals = List.of(
+                ConfigChange.newBuilder().setRemoveLink("l1").build(),
+                ConfigChange.newBuilder().setRemoveDescriptor("d1").build());
+        for (boolean used : List.of(true, false)) {
+            for (ConfigChange removal : removals) {
+                Call<DomainConfig> call = scenario.client.changeConfig(scenario.getLeader("d2"), removal);
+                scenario.settle();
+                assertThat(call.getReply() instanceof Reply.Failure).isEqualTo(used);
+            }
+            scenario.release("old");
+        }
+        scenario.crashLeader("d2");
+        scenario.federation.heal();
+        scenario.runForMs(1_000);
+        assertThat(scenario.getLeader("d2").getBroker().getLocalView().listLinks())
+                .extracting(LinkLoad::id)
+                .doesNotContain("l1")
+                .isNotEmpty();
+        scenario.checked.checkReplicasAgree();
+    }
+
+    @Test
+    void pollWaitsForTheNextEventOfItsOwnFeed() {
+        book(request());
+        Call<List<Event>> own =
+                call("d0", (broker, callback) -> broker.listEvents(CheckedClient.CUSTOMER, 1, 2_000, callback));
+        Call<List<Event>> other = call("d0", (broker, callback) -> broker.listEvents("jelvan", 0, 2_000, callback));
+        assertThat(own.isAnswered()).isFalse();
+
+        scenario.release("old");
+        assertThat(own.getValue()).extracting(Event::getSeq, Event::getType).containsExactly(tuple(2L, Type.RELEASED));
+        scenario.runForMs(2_000);
+        assertThat(other.getValue()).isEmpty();
+        assertThat(this.<List<Event>>call("d1", (broker, callback) -> broker.listEvents("", 0, 0, callback))
+                        .getValue())
+                .extracting(
+                        Event::getType,
+                        event -> event.getAllocation().getIngress(),
+                        event -> event.getAllocation().getEgress())
+                .containsExactly(tuple(Type.ALLOCATED, "l0", "l1"), tuple(Type.FREED, "l0", "l1"));
+    }
+
+    private void keepEverything() {
+        spec.listDomainIds().forEach(id -> spec.editTerms(id).addRefundTiers(RefundTier.getDefaultInstance()));
+    }
+
+    private void start() {
+        scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+    }
+
+    private Reservation book(ReservationRequest.Builder request) {
+        start();
+        return scenario.reserve("old", request).getValue();
+    }
+
+    private static ReservationRequest.Builder request() {
+        return Scenario.createRequest("d0", "d2", 6_000).toBuilder().setStartS(EPOCH_S);
+    }
+
+    private OutageStatus putOutage(String domainId, String linkId, long startS, long endS) {
+        Outage outage = Outage.newBuilder()
+                .setId("cut")
+                .setLink(linkId)
+                .setStartS(EPOCH_S + startS)
+                .setEndS(EPOCH_S + endS)
+                .build();
+        return this.<OutageStatus>call(domainId, (broker, callback) -> broker.putOutage("operator", outage, callback))
+                .getValue();
+    }
+
+    private Call<Termination> terminate(String domainId) {
+        Call<Termination> call = call(
+                domainId, (broker, callback) -> broker.terminate("operator", "d0/jelvane/old", "unpaid", callback));
+        scenario.runForMs(3_100);
+        return call;
+    }
+
+    private Call<WriteOffResult> writeOff(String domainId, String neighbourId) {
+        scenario.checked.model().markWrittenOff(neighbourId);
+        return call(domainId, (broker, callback) -> broker.writeOff("operator", neighbourId, "insolvent", callback));
+    }
+
+    private void disconnect(String domainId, String neighbourId) {
+        SimulatedNode leader = scenario.getLeader(domainId);
+        leader.execute(() -> leader.getBroker().onNeighbourDisconnected(neighbourId));
+        scenario.settle();
+    }
+
+    private <T> Call<T> call(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
+        Call<T> call = scenario.client.callBroker(scenario.getLeader(domainId), "call", invocation);
+        scenario.settle();
+        return call;
+    }
+
+    private void finish(Phase expectedPhase) {
+        scenario.finishAndExpect("old", expectedPhase);
+        scenario.checked.checkDisruptions();
+    }
+
+    private Reservation get(String requestId) {
+        return scenario.getModel("d0").findReservation("d0/jelvane/" + requestId);
+    }
+
+    private long sumCredits(String requestId) {
+        return get(requestId).getHopsList().stream()
+                .mapToLong(Hop::getCreditMicros)
+                .sum();
+    }
+
+    private List<Type> listEventTypes() {
+        return scenario.getModel("d0").listEvents().stream()
+                .filter(event -> !event.hasAllocation())
+                .map(Event::getType)
+                .toList();
+    }
+}
