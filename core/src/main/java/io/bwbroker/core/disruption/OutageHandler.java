@@ -129,7 +129,7 @@ public final class OutageHandler {
                     ConfigChange.newBuilder()
                             .setRemoveOutage(outage.getSerial())
                             .build());
-        } else if (outage.getEndS() > context.getTimeMs() / 1000) {
+        } else if (outage.getEndS() > context.clockGuard().getPastEndS()) {
             context.scheduler().schedule(REPETITION_INTERVAL_MS, () -> announce(outage, _ -> {}));
         }
     }

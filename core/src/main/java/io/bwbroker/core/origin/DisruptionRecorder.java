@@ -117,7 +117,7 @@ public final class DisruptionRecorder {
 
     private Disruption boundStart(Disruption disruption) {
         return disruption.toBuilder()
-                .setStartS(Math.max(disruption.getStartS(), context.getTimeMs() / 1000 - MAX_BACKDATING_S))
+                .setStartS(Math.max(disruption.getStartS(), context.clockGuard().getPastEndS() - MAX_BACKDATING_S))
                 .build();
     }
 

@@ -67,7 +67,10 @@ final class Rerouter {
     }
 
     private boolean startTasks() {
-        while (operating.getAsBoolean() && runningKeys.size() < MAX_RUNNING_COUNT && !tasks.isEmpty()) {
+        while (operating.getAsBoolean()
+                && context.environment().getMajorityTimeMs().isPresent()
+                && runningKeys.size() < MAX_RUNNING_COUNT
+                && !tasks.isEmpty()) {
             runTask(tasks.remove());
         }
         return !tasks.isEmpty();
@@ -81,7 +84,8 @@ final class Rerouter {
                         reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS())) {
             return;
         }
-        long nowS = context.getTimeMs() / 1000;
+        // Clocks that have jumped ahead must not end a feed.
+        long nowS = context.clockGuard().getPastEndS();
         List<String> failedLinks = Disruptions.listFailedLinks(reservation, nowS);
         if (isChanging(reservation)) {
             addLater(task, BUSY_RETRY_MS);
@@ -170,7 +174,8 @@ final class Rerouter {
     }
 
     private long getRemainingMs(Reservation reservation) {
-        return Math.max(BUSY_RETRY_MS, reservation.getEndS() * 1000 - context.getTimeMs());
+        return Math.max(
+                BUSY_RETRY_MS, (reservation.getEndS() - context.clockGuard().getPastEndS()) * 1000);
     }
 
     /** The new total and what stays charged of {@code old} together stay within its price limit, or else its total. */
