@@ -163,7 +163,9 @@ public final class DomainState {
         return domainId;
     }
 
+    /** Writes the rows that each entry writes only once, after its last record: the witnesses and the header. */
     void writeHeader(Transaction transaction) {
+        witnesses.writeRows(transaction);
         transaction.put(
                 Table.HEADER.getFirstKey(),
                 header.setFormatVersion(FORMAT_VERSION).build());

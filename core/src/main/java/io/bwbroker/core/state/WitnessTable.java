@@ -7,6 +7,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Witness;
 import io.bwbroker.proto.Witness.Kind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,42 +23,75 @@ public final class WitnessTable {
     private static final int RING_SIZE = 4;
     public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
 
-    /** The rows of one neighbour and kind. An unused row has the serial 0. */
+    /** The segments of one neighbour and kind, by their serial modulo the size. */
     private static final class Ring {
+        final String neighbourId;
+        final Kind kind;
         final ByteString[] keys = new ByteString[RING_SIZE];
-        final Witness[] rows = new Witness[RING_SIZE];
-        Witness last = Witness.getDefaultInstance();
+        final Segment[] segments = new Segment[RING_SIZE];
+        long lastSerial;
+        long writtenSerial;
 
         Ring(String neighbourId, int kindNumber) {
-            Arrays.fill(rows, last);
+            this.neighbourId = neighbourId;
+            this.kind = Kind.forNumber(kindNumber);
+            Arrays.fill(segments, Segment.getDefaultInstance());
             Arrays.setAll(
                     keys,
                     index -> Table.WITNESS.createKey(ByteString.copyFromUtf8(neighbourId + '\0' + kindNumber + index)));
         }
 
-        void add(Witness witness) {
-            rows[getIndex(witness)] = witness;
-            if (witness.getSerial() > last.getSerial()) {
-                last = witness;
+        void writeRows(Transaction transaction) {
+            for (long serial = Math.max(writtenSerial, lastSerial - RING_SIZE) + 1; serial <= lastSerial; serial++) {
+                transaction.put(
+                        keys[getIndex(serial)],
+                        Witness.newBuilder()
+                                .setNeighbour(neighbourId)
+                                .setKind(kind)
+                                .setSerial(serial)
+                                .setSegment(segments[getIndex(serial)])
+                                .build());
             }
+            writtenSerial = lastSerial;
         }
     }
 
+    /** A rollback reverts every uncommitted record, so it leaves nothing to write. */
+    private record Reversal(WitnessTable table, Ring ring, Segment replaced) implements Runnable {
+        @Override
+        public void run() {
+            ring.segments[getIndex(ring.lastSerial--)] = replaced;
+            ring.writtenSerial = ring.lastSerial;
+            table.changedRings.clear();
+        }
+    }
+
+    private final List<Ring> changedRings = new ArrayList<>();
     private final Map<String, List<Ring>> ringsByNeighbour = new HashMap<>();
 
     public List<Segment> listSegments(String neighbourId) {
         return ringsByNeighbour.getOrDefault(neighbourId, List.of()).stream()
-                .flatMap(ring -> Arrays.stream(ring.rows))
-                .filter(Witness::hasSegment)
-                .map(Witness::getSegment)
+                .flatMap(ring -> Arrays.stream(ring.segments))
+                .filter(Segment::hasHold)
                 .toList();
     }
 
     void load(KeyValueView store) {
         store.scan(Table.WITNESS.getFirstKey(), Table.WITNESS.getEndKey(), Witness.parser(), witness -> {
-            getRing(witness.getNeighbour(), witness.getKind()).add(witness);
+            Ring ring = getRing(witness.getNeighbour(), witness.getKind());
+            ring.segments[getIndex(witness.getSerial())] = witness.getSegment();
+            ring.lastSerial = Math.max(ring.lastSerial, witness.getSerial());
+            ring.writtenSerial = ring.lastSerial;
             return true;
         });
+    }
+
+    /** Writes what the records of one entry have left in the rings. */
+    void writeRows(Transaction transaction) {
+        for (int i = 0; i < changedRings.size(); i++) {
+            changedRings.get(i).writeRows(transaction);
+        }
+        changedRings.clear();
     }
 
     void addCommit(Segment segment, Transaction transaction) {
@@ -76,7 +110,8 @@ public final class WitnessTable {
 
     private void addCommit(String neighbourId, Kind kind, Segment segment, Transaction transaction) {
         if (!neighbourId.isEmpty()) {
-            boolean overtaken = getHoldSeq(getRing(neighbourId, kind).last.getSegment()) > getHoldSeq(segment);
+            Ring ring = getRing(neighbourId, kind);
+            boolean overtaken = getHoldSeq(ring.segments[getIndex(ring.lastSerial)]) > getHoldSeq(segment);
             put(neighbourId, overtaken ? Kind.OVERTAKEN : kind, segment, transaction);
         }
     }
@@ -86,21 +121,12 @@ public final class WitnessTable {
             return;
         }
         Ring ring = getRing(neighbourId, kind);
-        Witness previousLast = ring.last;
-        Witness witness = Witness.newBuilder()
-                .setNeighbour(neighbourId)
-                .setKind(kind)
-                .setSerial(previousLast.getSerial() + 1)
-                .setSegment(segment)
-                .build();
-        int index = getIndex(witness);
-        Witness replaced = ring.rows[index];
-        ring.add(witness);
-        transaction.put(ring.keys[index], witness);
-        transaction.onRollback(() -> {
-            ring.rows[index] = replaced;
-            ring.last = previousLast;
-        });
+        if (ring.writtenSerial == ring.lastSerial) {
+            changedRings.add(ring);
+        }
+        int index = getIndex(++ring.lastSerial);
+        transaction.onRollback(new Reversal(this, ring, ring.segments[index]));
+        ring.segments[index] = segment;
     }
 
     private Ring getRing(String neighbourId, Kind kind) {
@@ -115,8 +141,8 @@ public final class WitnessTable {
                 .toList();
     }
 
-    private static int getIndex(Witness witness) {
-        return (int) (witness.getSerial() % RING_SIZE);
+    private static int getIndex(long serial) {
+        return (int) (serial % RING_SIZE);
     }
 
     private static long getHoldSeq(Segment segment) {
