@@ -1,5 +1,7 @@
 package io.bwbroker.raft.storage;
 
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -33,12 +35,13 @@ final class RocksOptions implements AutoCloseable {
                 RateLimiter rateLimiter = new RateLimiter(WRITE_BYTES_PER_S, RATE_LIMIT_PERIOD_US)) {
             databaseOptions = createDatabaseOptions().setCreateIfMissing(create).setRateLimiter(rateLimiter);
             // Filters and indexes stay outside the cache, so that a lookup of a new key never waits for them.
-            rowOptions = createFamilyOptions(createTableConfig(cache).setFilterPolicy(filter))
+            rowOptions = configureFamily(
+                            new ColumnFamilyOptions(), createTableConfig(cache).setFilterPolicy(filter))
                     .setMemtableWholeKeyFiltering(true)
                     .setMemtablePrefixBloomSizeRatio(0.02)
                     // Its flushes are small, and level compaction would rewrite all of level 1 for every few.
                     .setCompactionStyle(CompactionStyle.UNIVERSAL);
-            blockOptions = createFamilyOptions(createTableConfig(cache));
+            blockOptions = configureFamily(createOptionsWithoutRewrites(), createTableConfig(cache));
         }
     }
 
@@ -70,9 +73,16 @@ final class RocksOptions implements AutoCloseable {
                 .setBlockSize(16 << 10);
     }
 
-    private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
-        return new ColumnFamilyOptions()
-                .setTableFormatConfig(tableConfig)
+    /** By default RocksDB rewrites old files, and each file of the last level once, to clear its sequence numbers. */
+    private static ColumnFamilyOptions createOptionsWithoutRewrites() {
+        Properties properties = new Properties();
+        properties.setProperty("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
+        return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+                .setTtl(0);
+    }
+
+    private static ColumnFamilyOptions configureFamily(ColumnFamilyOptions options, BlockBasedTableConfig tableConfig) {
+        return options.setTableFormatConfig(tableConfig)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(4)

@@ -65,9 +65,12 @@ final class WriteBuffer implements Database.BatchContent {
     void collectChanges(byte[] fromKey, byte[] toKey, Map<byte[], Change> changes) {
         Predicate<byte[]> inRange =
                 key -> Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
-        for (AppendedRows rows : appendedRows.values()) {
-            rows.readRows(inRange).forEach(row -> changes.put(row.key(), new Change(null, row.value())));
-        }
+        ByteString from = ByteString.copyFrom(fromKey);
+        appendedRows.forEach((prefix, rows) -> {
+            if (from.startsWith(prefix) || inRange.test(prefix.toByteArray())) {
+                rows.readRows(inRange).forEach(row -> changes.put(row.key(), new Change(null, row.value())));
+            }
+        });
         updates.forEach((key, update) -> {
             byte[] keyBytes = key.toByteArray();
             if (inRange.test(keyBytes)) {

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.StringValue;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Attempt;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +34,7 @@ import org.rocksdb.Snapshot;
 /** Blocks, high-water marks, and the migration from format version 1. */
 class SequenceStorageTest {
     private static final int ROW_COUNT = 5000;
+    private static final int LARGE_VALUE_BYTES = 64 << 10;
     private static final LogPosition POSITION = new LogPosition(7, 2);
 
     private final TestStateThread stateThread = new TestStateThread();
@@ -151,6 +159,38 @@ class SequenceStorageTest {
             }
             assertThat(listValues(store, Table.SEGMENT)).hasSize(4 * originCount);
         }
+    }
+
+    /** By default RocksDB rewrites each file of the last level once, after a restart or the release of a snapshot. */
+    @Test
+    void filesOfBlocksAreNeverRewritten() throws IOException, InterruptedException {
+        Random random = new Random(1);
+        Set<Path> blockFiles = new HashSet<>();
+        for (int start = 0; start < 2; start++) {
+            try (RocksStore store = openStore()) {
+                for (int flush = 0; flush < 10; flush++) {
+                    for (int index = 0; index < 2; index++) {
+                        byte[] value = new byte[LARGE_VALUE_BYTES];
+                        random.nextBytes(value);
+                        store.append(
+                                Table.CHARGE.createKey(20 * start + 2 * flush + index),
+                                BytesValue.of(ByteString.copyFrom(value)));
+                    }
+                    store.markApplied(POSITION);
+                    stateThread.awaitResult(store.flush());
+                    store.openSnapshot().close();
+                    // Unlike Files.size, File.length does not throw for a file of single rows that a compaction has
+                    // just deleted.
+                    try (Stream<Path> paths = Files.list(directory.resolve("rows-1"))) {
+                        paths.filter(path -> path.toString().endsWith(".sst")
+                                        && path.toFile().length() > LARGE_VALUE_BYTES)
+                                .forEach(blockFiles::add);
+                    }
+                    Thread.sleep(20);
+                }
+            }
+        }
+        assertThat(blockFiles).hasSize(20).allMatch(Files::exists);
     }
 
     private static List<Row> createLegacyRows() {
