@@ -1,12 +1,9 @@
 package io.bwbroker.core.model.store;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.bwbroker.proto.Attempt;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
@@ -20,46 +17,54 @@ public final class SegmentKeys {
     private static final int SEQUENCE_TAG = Attempt.SEQUENCE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
     private static final int DOMAINS_TAG = Attempt.DOMAINS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    private SegmentKeys() {}
+    private final ByteString attempt;
+    private int offset;
+
+    private SegmentKeys(ByteString attempt) {
+        this.attempt = attempt;
+    }
 
     /** Returns the serialized attempt in {@code key}. */
     public static ByteString getAttempt(ByteString key) {
         return key.substring(StoreKeys.getSequencePrefixLength(key.toByteArray()) - 1 + ORDER_BYTES);
     }
 
-    /** Reads {@code attempt} only up to its origin, so {@code attempt} plus a zero byte gives the successor of its key. */
+    /**
+     * Reads {@code attempt} only up to its origin, so {@code attempt} plus a zero byte gives the successor of its key. An
+     * attempt that starts with other fields gets the empty origin.
+     */
     static ByteString createKey(byte tablePrefix, ByteString attempt) {
-        CodedInputStream input = attempt.newCodedInput();
-        int term = 0;
-        long sequence = 0;
-        try {
-            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-                if (tag == TERM_TAG) {
-                    term = input.readInt32();
-                } else if (tag == SEQUENCE_TAG) {
-                    sequence = input.readInt64();
-                } else if (tag == DOMAINS_TAG) {
-                    return createKey(tablePrefix, input.readByteArray(), term, sequence, attempt);
-                } else if (!input.skipField(tag)) {
-                    break;
-                }
-            }
-        } catch (IOException malformed) {
-            // It has no origin, like an attempt without domains.
+        SegmentKeys reader = new SegmentKeys(attempt);
+        int term = reader.skipTag(TERM_TAG) ? (int) reader.readVarint() : 0;
+        long sequence = reader.skipTag(SEQUENCE_TAG) ? reader.readVarint() : 0;
+        int originLength =
+                reader.skipTag(DOMAINS_TAG) ? Math.clamp(reader.readVarint(), 0, attempt.size() - reader.offset) : 0;
+        ByteBuffer key = ByteBuffer.allocate(1 + originLength + ORDER_BYTES + attempt.size())
+                .put(tablePrefix);
+        for (int index = reader.offset; index < reader.offset + originLength; index++) {
+            // A zero byte would end the name of the sequence.
+            key.put(attempt.byteAt(index) == 0 ? 1 : attempt.byteAt(index));
         }
-        return createKey(tablePrefix, new byte[0], 0, 0, attempt);
-    }
-
-    private static ByteString createKey(byte tablePrefix, byte[] origin, int term, long sequence, ByteString attempt) {
-        int zeroIndex = Bytes.indexOf(origin, (byte) 0);
-        int originLength = zeroIndex < 0 ? origin.length : zeroIndex;
-        ByteBuffer key = ByteBuffer.allocate(1 + originLength + ORDER_BYTES + attempt.size());
-        key.put(tablePrefix)
-                .put(origin, 0, originLength)
-                .put((byte) 0)
-                .putInt(term)
-                .putLong(sequence);
+        key.put((byte) 0).putInt(term).putLong(sequence);
         attempt.copyTo(key);
         return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+
+    private boolean skipTag(int tag) {
+        boolean found = offset < attempt.size() && attempt.byteAt(offset) == tag;
+        offset += found ? 1 : 0;
+        return found;
+    }
+
+    private long readVarint() {
+        long value = 0;
+        for (int shift = 0; offset < attempt.size(); shift += 7) {
+            byte next = attempt.byteAt(offset++);
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                break;
+            }
+        }
+        return value;
     }
 }
