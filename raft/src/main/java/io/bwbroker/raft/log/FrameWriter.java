@@ -3,7 +3,6 @@ package io.bwbroker.raft.log;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
 import com.google.common.primitives.Bytes;
-import io.bwbroker.raft.storage.BackgroundThreads;
 import io.bwbroker.raft.storage.DurableFiles;
 import io.bwbroker.raft.storage.FailureLatch;
 import io.bwbroker.raft.storage.Sectors;
@@ -13,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +30,7 @@ final class FrameWriter implements AutoCloseable {
     private final FailureLatch failureLatch;
     private final Executor stateThread;
     private final AtomicReference<@Nullable Runnable> syncListener = new AtomicReference<>();
-    private final ExecutorService executor = BackgroundThreads.createSerialExecutor("log-writer");
-    private final Runnable backgroundTask = this::writeInBackground;
+    private final WriterThread writerThread = new WriterThread(this::writeInBackground);
     private final SyncTimer syncTimer = new SyncTimer(System::nanoTime);
     private volatile long durableEndOffset;
 
@@ -43,7 +40,6 @@ final class FrameWriter implements AutoCloseable {
     private int payloadLength;
     private long endOffset;
     private long releasePosition;
-    private boolean backgroundWriteQueued;
 
     // Guarded by writeLock, which orders the frames.
     private final ReentrantLock writeLock = new ReentrantLock();
@@ -101,13 +97,7 @@ final class FrameWriter implements AutoCloseable {
     }
 
     void startFlush() {
-        synchronized (this) {
-            if (backgroundWriteQueued || parts.isEmpty()) {
-                return;
-            }
-            backgroundWriteQueued = true;
-        }
-        executor.execute(backgroundTask);
+        writerThread.requestRun();
     }
 
     private void writeInBackground() {
@@ -122,7 +112,6 @@ final class FrameWriter implements AutoCloseable {
     }
 
     private synchronized @Nullable Frame sealFrame() {
-        backgroundWriteQueued = false;
         if (parts.isEmpty()) {
             return null;
         }
@@ -187,7 +176,7 @@ final class FrameWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        executor.close();
+        writerThread.close();
         try (allocator) {
             if (!failureLatch.hasFailed()) {
                 flush();

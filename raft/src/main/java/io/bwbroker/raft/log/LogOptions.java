@@ -11,7 +11,12 @@ import io.bwbroker.raft.storage.Sectors;
  * @param cacheBytes the size of the newest durable batches that stay in memory
  */
 public record LogOptions(boolean directIo, int firstSegmentBytes, int maxSegmentBytes, int cacheBytes) {
-    public static final LogOptions DEFAULT = new LogOptions(true, 512 << 10, 4 << 20, 1 << 20);
+    public static final LogOptions DEFAULT = new LogOptions(true, 512 << 10, 4 << 20, computeCacheBytes());
+
+    /** Returns 1 MiB for each 512 MiB of heap, within 1 to 16 MiB, because a larger node has larger entries. */
+    private static int computeCacheBytes() {
+        return Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, 16 << 20);
+    }
 
     public LogOptions {
         Preconditions.checkArgument(

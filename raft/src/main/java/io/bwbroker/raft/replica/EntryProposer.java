@@ -17,8 +17,6 @@ final class EntryProposer {
     private final Pacer pacer;
     private int leadingTerm = NOT_LEADING;
 
-    private boolean roundInProgress;
-
     /** Since when the state machine has had unproposed records, or 0. */
     private long deferredSinceMs;
 
@@ -37,7 +35,7 @@ final class EntryProposer {
         this.engine = engine;
         this.applier = applier;
         this.stateMachine = stateMachine;
-        pacer = new Pacer(options);
+        pacer = new Pacer(options.minEntryIntervalMs());
     }
 
     boolean isLeading() {
@@ -63,45 +61,42 @@ final class EntryProposer {
         }
     }
 
-    /** Proposes an entry if one is due and no {@code transferInProgress}. Returns the delay until the next may be. */
-    long poll(boolean transferInProgress) {
-        if (!isLeading()) {
-            return ReplicaClock.NO_DEADLINE_MS;
-        }
-        long nowMs = clock.getElapsedMs();
-        long inFlightCount = log.endOffset().offset() - applier.getPosition().offset();
-        if (roundInProgress && inFlightCount == 0) {
-            roundInProgress = false;
-            pacer.recordCommit(nowMs);
-        }
-        if (transferInProgress) {
-            return ReplicaClock.NO_DEADLINE_MS;
-        }
+    /** Returns the delay from {@code nowMs} until an entry is due. Call it whenever the urgency has changed. */
+    long scheduleEntry(long nowMs) {
         StateMachine.Urgency urgency = stateMachine.getUrgency();
-        if (urgency == StateMachine.Urgency.NONE) {
+        if (!isLeading() || urgency == StateMachine.Urgency.NONE) {
             deferredSinceMs = 0;
             return ReplicaClock.NO_DEADLINE_MS;
         }
         if (deferredSinceMs == 0) {
             deferredSinceMs = nowMs;
         }
-        if (inFlightCount >= options.maxInFlightEntries()) {
+        if (log.endOffset().offset() - applier.getPosition().offset() >= options.maxInFlightEntries()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         long proposalTimeMs = pacer.getNextProposalMs();
         if (urgency == StateMachine.Urgency.DEFERRED) {
             proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
         }
-        if (nowMs < proposalTimeMs) {
-            return proposalTimeMs - nowMs;
+        return proposalTimeMs - nowMs;
+    }
+
+    /** Proposes an entry if one is due and no {@code transferInProgress}. Returns the delay until the next may be. */
+    long poll(boolean transferInProgress) {
+        if (!isLeading() || transferInProgress) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        long nowMs = clock.getElapsedMs();
+        long delayMs = scheduleEntry(nowMs);
+        if (delayMs > 0) {
+            return delayMs;
         }
         pacer.recordProposal(nowMs);
         deferredSinceMs = 0;
         proposedEntryCount++;
-        roundInProgress = true;
         byte[] entry = stateMachine.pollEntry();
         applier.addProposal(leadingTerm, entry);
         engine.appendRecord(entry);
-        return stateMachine.getUrgency() == StateMachine.Urgency.NONE ? ReplicaClock.NO_DEADLINE_MS : 0;
+        return scheduleEntry(nowMs);
     }
 }

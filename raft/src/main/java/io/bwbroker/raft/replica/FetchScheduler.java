@@ -23,6 +23,8 @@ final class FetchScheduler {
     private static final long NOT_LEADER_DELAY_MS = 50;
     /** Added to a member index to get an ID outside the voter set, whose acknowledgements the library ignores. */
     private static final int OBSERVER_ID_BASE = 100;
+    /** A lazy follower's batch is sent early at this size, while it is still in the log's cache. */
+    private static final int MAX_LAZY_BATCH_BYTES = 256 << 10;
 
     private static final class Follower {
         final int index;
@@ -43,6 +45,7 @@ final class FetchScheduler {
         boolean eager;
         long lastResponseMs;
         long logEndAtLastResponse;
+        long appliedBytesAtLastResponse;
 
         Follower(int index) {
             this.index = index;
@@ -54,9 +57,13 @@ final class FetchScheduler {
     private final DurableRaftLog log;
     private final RaftEngine engine;
     private final MemberLinks links;
+    private final EntryApplier applier;
     private final TermHistory termHistory;
     private final int eagerCount;
     private final Follower[] followers;
+    /** False only if no follower has a fetch. */
+    private boolean mayHoldFetch;
+
     private int term;
     private long lastHighWatermark;
     /** Since when a commit has been waiting, or 0. */
@@ -69,6 +76,7 @@ final class FetchScheduler {
             DurableRaftLog log,
             RaftEngine engine,
             MemberLinks links,
+            EntryApplier applier,
             TermHistory termHistory) {
         this.termHistory = termHistory;
         this.options = options;
@@ -76,6 +84,7 @@ final class FetchScheduler {
         this.log = log;
         this.engine = engine;
         this.links = links;
+        this.applier = applier;
         eagerCount = environment.getMajorityCount() - 1;
         followers = new Follower[environment.memberCount()];
         Arrays.setAll(followers, Follower::new);
@@ -85,6 +94,7 @@ final class FetchScheduler {
     void addFetch(int memberIndex, Request fetch, boolean voting) {
         resetIfTermChanged();
         Follower follower = followers[memberIndex];
+        mayHoldFetch = true;
         follower.fetch = fetch;
         follower.receiveTimeMs = clock.getElapsedMs();
         follower.submitted = false;
@@ -100,16 +110,24 @@ final class FetchScheduler {
         followers[memberIndex] = new Follower(memberIndex);
     }
 
-    /** Passes to the library the acknowledgements that can raise the high watermark. */
+    /** Passes acknowledgements to the library once they can raise the high watermark, so that its code runs once. */
     void submitAcknowledgements() {
+        if (!engine.getQuorum().isLeader()) {
+            return;
+        }
         resetIfTermChanged();
+        int acknowledgementCount = 0;
+        for (Follower follower : followers) {
+            acknowledgementCount += isAheadOfHighWatermark(follower) ? 1 : 0;
+        }
+        if (acknowledgementCount < eagerCount) {
+            return;
+        }
         for (Follower follower : followers) {
             Request fetch = follower.fetch;
             if (fetch != null
                     && !follower.submitted
-                    && follower.voting
-                    && engine.getQuorum().isLeader()
-                    && follower.matchOffset > Math.max(0, engine.getHighWatermark())
+                    && isAheadOfHighWatermark(follower)
                     && !isAheadOfDurableLog(follower)) {
                 follower.submitted = true;
                 // The response is discarded: sendResponses builds one that includes the entries proposed meanwhile.
@@ -118,8 +136,16 @@ final class FetchScheduler {
         }
     }
 
+    private boolean isAheadOfHighWatermark(Follower follower) {
+        return follower.voting && follower.matchOffset > Math.max(0, engine.getHighWatermark());
+    }
+
     /** Answers the fetches that are due, and returns the delay until the next one is. */
     long sendResponses(boolean allEager) {
+        if (!engine.getQuorum().isLeader() && !mayHoldFetch) {
+            return ReplicaClock.NO_DEADLINE_MS;
+        }
+        mayHoldFetch = false;
         resetIfTermChanged();
         long nowMs = clock.getElapsedMs();
         long delayMs = engine.getQuorum().isLeader() ? selectEagerFollowers() : ReplicaClock.NO_DEADLINE_MS;
@@ -138,8 +164,10 @@ final class FetchScheduler {
                 follower.fetch = null;
                 follower.lastResponseMs = nowMs;
                 follower.logEndAtLastResponse = log.endOffset().offset();
+                follower.appliedBytesAtLastResponse = applier.getAppliedBytes();
                 links.sendMessage(follower.index, new Response(fetch.correlationId(), createResponse(follower, fetch)));
             } else {
+                mayHoldFetch = true;
                 long responseTimeMs = getResponseTimeMs(follower, fetch, allEager, options.heartbeatIntervalMs());
                 delayMs = Math.min(delayMs, responseTimeMs - nowMs);
             }
@@ -193,7 +221,10 @@ final class FetchScheduler {
         if (!hasNews) {
             return follower.lastResponseMs + heartbeatIntervalMs;
         }
-        return follower.eager || allEager ? 0 : follower.lastResponseMs + options.lazyReplicationIntervalMs();
+        boolean batchFull = applier.getAppliedBytes() - follower.appliedBytesAtLastResponse >= MAX_LAZY_BATCH_BYTES;
+        return follower.eager || allEager || batchFull
+                ? 0
+                : follower.lastResponseMs + options.lazyReplicationIntervalMs();
     }
 
     /** The library counts the leader's log as durable, so such an acknowledgement would commit an entry too early. */

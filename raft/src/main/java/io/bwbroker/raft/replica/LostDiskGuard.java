@@ -207,7 +207,6 @@ final class LostDiskGuard {
             pendingWrite.join();
             pendingWrite = null;
         }
-        updateSeal();
         if (!recordsChanged) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
@@ -240,8 +239,8 @@ final class LostDiskGuard {
         });
     }
 
-    /** Precedes every message, so that the seal holds whatever this member has acknowledged. */
-    private void updateSeal() {
+    /** Precedes every message and ends every poll, so that the seal holds whatever was acknowledged or applied. */
+    void updateSeal() {
         Progress progress = updateLocalRecord();
         LogPosition committed = applier.getCommittedPosition();
         boolean commitChanged = committed.offset() != sealed.committed().offset();

@@ -34,7 +34,8 @@ record MessageRouter(
         RecoveryBarriers barriers,
         ApplyScheduler applyScheduler,
         StoreExporter exporter,
-        StoreImporter importer)
+        StoreImporter importer,
+        Maintenance maintenance)
         implements MemberLinks.Handler {
     @Override
     public MessageHeader createHeader(int receiverIndex) {
@@ -67,7 +68,14 @@ record MessageRouter(
             handleRequest(senderIndex, request, senderDiskLost ? DiskState.LOST : header.diskState());
         } else if (message instanceof Response response) {
             handleResponse(senderIndex, header, response);
-        } else if (message instanceof ChunkRequest request) {
+        } else {
+            handleMaintenanceMessage(senderIndex, header, message);
+        }
+    }
+
+    private void handleMaintenanceMessage(int senderIndex, MessageHeader header, GroupMessage message) {
+        maintenance.requestRun();
+        if (message instanceof ChunkRequest request) {
             exporter.handleRequest(senderIndex, request);
         } else if (message instanceof ChunkResponse chunk) {
             importer.handleChunk(senderIndex, chunk);
@@ -91,6 +99,7 @@ record MessageRouter(
         exporter.cancelExports(memberIndex);
         importer.handleSourceFailure(memberIndex);
         guard.expediteWrite();
+        maintenance.requestRun();
     }
 
     private void handleRequest(int senderIndex, Request request, DiskState senderDiskState) {

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftReplica implements Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+    private static final long NO_OFFSET = -1;
 
     private final ReplicaEnvironment environment;
     private final StateMachine stateMachine;
@@ -37,21 +38,18 @@ public final class RaftReplica implements Replica {
     private final ElectionCoordinator elections;
     private final LeadershipTransfer transfer;
     private final DivergenceGuard divergence;
-    private final HealthMonitor healthMonitor;
-    private final HealthReporter healthReporter;
-    private final LogCompactor compactor;
+    private final Maintenance maintenance;
     private final StoreExporter exporter;
-    private final StoreImporter importer;
     private final List<Consumer<Status>> statusListeners = new ArrayList<>();
     private Status status;
     private int lastTermWithLeader = -1;
     private long leaderChangeCount;
 
-    /** The state machine's urgency at the end of the last full poll. */
+    /** The state machine's urgency at the end of the last poll. */
     private StateMachine.Urgency lastUrgency = StateMachine.Urgency.NONE;
 
-    /** Whether the next poll may have work that no message, deadline or change of urgency announces. */
-    private boolean awaitingCompletion = true;
+    /** The durable end offset while a commit or a response waits for it to grow, otherwise {@link #NO_OFFSET}. */
+    private long awaitedSyncOffset = NO_OFFSET;
 
     /**
      * Restores {@code stateMachine} from the store and registers with the transport, which must not be connected yet.
@@ -77,17 +75,19 @@ public final class RaftReplica implements Replica {
         applyScheduler = new ApplyScheduler(options, clock, applier);
         proposer = new EntryProposer(options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
-        fetches = new FetchScheduler(environment, options, clock, log, engine, links, termHistory);
+        fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
         divergence = new DivergenceGuard(metadata, log, applier);
-        healthMonitor = new HealthMonitor(environment, clock, log, quorum, links, transfer);
-        healthReporter = new HealthReporter(environment, clock, log, quorum, links);
+        HealthMonitor healthMonitor = new HealthMonitor(environment, clock, log, quorum, links, transfer);
+        HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links);
         elections = new ElectionCoordinator(
                 environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
         RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
-        compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
+        LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
-        importer = new StoreImporter(environment, clock, storage, applier, engine, links);
+        StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
+        maintenance =
+                new Maintenance(clock, links, guard, healthMonitor, healthReporter, compactor, exporter, importer);
 
         links.setHandler(new MessageRouter(
                 environment,
@@ -107,7 +107,8 @@ public final class RaftReplica implements Replica {
                 barriers,
                 applyScheduler,
                 exporter,
-                importer));
+                importer,
+                maintenance));
         applier.restoreState();
         status = new Status(isRecovering() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
         environment.transport().setListener(links);
@@ -129,13 +130,21 @@ public final class RaftReplica implements Replica {
 
     @Override
     public long poll() {
-        if (!awaitingCompletion && !links.hasEvents() && stateMachine.getUrgency() == lastUrgency) {
-            long remainingNanos = clock.readRemainingNanos();
-            if (remainingNanos > 0) {
-                return remainingNanos;
-            }
+        if (links.hasEvents() || maintenance.isAwaitingCompletion() || hasAwaitedSyncFinished()) {
+            return pollComponents();
         }
-        return pollComponents();
+        StateMachine.Urgency urgency = stateMachine.getUrgency();
+        if (urgency != lastUrgency) {
+            lastUrgency = urgency;
+            long nowMs = clock.readElapsedMs();
+            clock.limitDelay(nowMs + Math.max(0, proposer.scheduleEntry(nowMs)));
+        }
+        long remainingNanos = clock.readRemainingNanos();
+        return remainingNanos > 0 ? remainingNanos : pollComponents();
+    }
+
+    private boolean hasAwaitedSyncFinished() {
+        return awaitedSyncOffset != NO_OFFSET && log.getDurableEndOffset() != awaitedSyncOffset;
     }
 
     private long pollComponents() {
@@ -158,18 +167,16 @@ public final class RaftReplica implements Replica {
         delayMs = Math.min(delayMs, proposer.poll(transfer.isInProgress()));
         delayMs = Math.min(delayMs, transfer.poll());
         delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
-        delayMs = Math.min(delayMs, healthMonitor.poll());
-        delayMs = Math.min(delayMs, healthReporter.poll());
 
-        compactor.poll();
-        delayMs = Math.min(delayMs, exporter.poll());
-        delayMs = Math.min(delayMs, importer.poll());
         // A recovering member that is not excluded leads only with the votes of all others.
-        if (proposer.isLeading() && !guard.isExcluded()) {
+        if (guard.isRecovering() && proposer.isLeading() && !guard.isExcluded()) {
             guard.offerRecoveryOffset(applier.getPosition().offset());
         }
-        delayMs = Math.min(delayMs, guard.poll());
-        delayMs = Math.min(delayMs, links.poll());
+        guard.updateSeal();
+        if (!status.ready() || guard.isRecovering()) {
+            maintenance.requestRun();
+        }
+        delayMs = Math.min(delayMs, maintenance.poll());
         proposer.updateLeadership();
         publishStatus();
         boolean awaitingSync = fetches.hasHeldAcknowledgement(durableEndOffset)
@@ -178,11 +185,11 @@ public final class RaftReplica implements Replica {
             // The listener only has to wake the state thread: the poll that follows reads the durable end offset.
             log.notifyAfterNextSync(() -> {});
         }
-        if (engine.getChannel().hasUnsentRequest() || (awaitingSync && log.getDurableEndOffset() != durableEndOffset)) {
+        awaitedSyncOffset = awaitingSync ? durableEndOffset : NO_OFFSET;
+        if (engine.getChannel().hasUnsentRequest() || hasAwaitedSyncFinished()) {
             delayMs = 0;
         }
         lastUrgency = stateMachine.getUrgency();
-        awaitingCompletion = awaitingSync || compactor.isFlushing() || exporter.isExporting() || importer.isImporting();
         return clock.endPoll(Math.min(delayMs, clock.toElapsedDelayMs(engine.getDelayMs())));
     }
 
@@ -220,6 +227,7 @@ public final class RaftReplica implements Replica {
             LOGGER.info("Member {} leads term {}", leaderIndex, lastTermWithLeader);
         }
         status = new Status(role, quorum.epoch(), leaderIndex, ready);
+        maintenance.requestRun();
         statusListeners.forEach(listener -> listener.accept(status));
     }
 
@@ -302,7 +310,7 @@ public final class RaftReplica implements Replica {
     private void beginTransfer(int targetIndex) {
         if (proposer.isLeading()) {
             transfer.begin(targetIndex);
-            awaitingCompletion = true;
+            clock.limitDelay(clock.readElapsedMs());
         }
     }
 

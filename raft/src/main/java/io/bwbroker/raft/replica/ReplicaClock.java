@@ -80,6 +80,11 @@ final class ReplicaClock implements Time {
         return readRemainingNanos();
     }
 
+    /** Ends the last poll's delay at {@code deadlineMs}, on the scale of {@link #getElapsedMs}, if that is earlier. */
+    void limitDelay(long deadlineMs) {
+        requestedDelayMs = Math.min(requestedDelayMs, deadlineMs - elapsedMs);
+    }
+
     /** Returns the nanoseconds that remain of the last poll's delay. */
     long readRemainingNanos() {
         return Math.max(0, (elapsedMs + requestedDelayMs) * NANOS_PER_MS - (monotonicNanos.getAsLong() - startNanos));

@@ -12,8 +12,6 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum mean time between proposed entries
- * @param pacingPercent the pause after a replication round, as a share of what recent rounds took beyond 2.5 times the fastest
- * @param maxPacingPauseMs the limit of that pause
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
  *     replicates to every follower eagerly
@@ -32,8 +30,6 @@ public record ReplicaOptions(
         boolean electOnDisconnect,
         int maxInFlightEntries,
         int minEntryIntervalMs,
-        int pacingPercent,
-        int maxPacingPauseMs,
         int deferredEntryDelayMs,
         int lazyReplicationIntervalMs,
         int promotionDelayMs,
@@ -50,8 +46,6 @@ public record ReplicaOptions(
         requireRange("electionTimeoutMs", electionTimeoutMs, 1, 60_000);
         requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
         requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
-        requireRange("pacingPercent", pacingPercent, 0, 1000);
-        requireRange("maxPacingPauseMs", maxPacingPauseMs, 0, 1000);
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
         requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
         requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
@@ -73,11 +67,8 @@ public record ReplicaOptions(
                 settings.readBoolean("electOnDisconnect", true),
                 settings.readInteger("maxInFlightEntries", 1),
                 // Lowers latency where many nodes share the processors, and raises it on machines of their own.
-                // `cluster up`
-                // sets it from the number of nodes per core. See journal/pacing.md.
+                // `cluster up` sets it from the number of nodes per core. See journal/pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
-                settings.readInteger("pacingPercent", 300),
-                settings.readInteger("maxPacingPauseMs", 25),
                 settings.readInteger("deferredEntryDelayMs", 50),
                 settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
                 settings.readInteger("promotionDelayMs", 25),

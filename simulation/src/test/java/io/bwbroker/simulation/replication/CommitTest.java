@@ -79,6 +79,23 @@ class CommitTest {
     }
 
     @Test
+    void lazyFollowerTrailsByLessThanTheLogCache() {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        int leader = fixture.group.findLeader();
+        int entryBytes = 100 << 10;
+        for (int count = 0; count < 100; count++) {
+            fixture.requestEntry(leader, Urgency.AWAITED, entryBytes);
+            fixture.scheduler.runFor(4);
+            long minEndOffset = fixture.getRunningMembers()
+                    .mapToLong(index -> fixture.group.getDisk(index).getLogEndOffset())
+                    .min()
+                    .orElseThrow();
+            assertThat((fixture.group.getDisk(leader).getLogEndOffset() - minEndOffset) * entryBytes)
+                    .isLessThan(1 << 20);
+        }
+    }
+
+    @Test
     void followersApplyInBatches() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);
         HistoryStateMachine follower = fixture.group.getStateMachine(fixture.getFollower(1));
