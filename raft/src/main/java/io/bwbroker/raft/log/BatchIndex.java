@@ -14,6 +14,7 @@ final class BatchIndex {
         final long endOffset;
         final int epoch;
         final int size;
+        final int checksum;
         final Location location;
         byte @Nullable [] unsyncedBytes;
         private long cachePosition = RingBuffer.NO_POSITION;
@@ -23,6 +24,7 @@ final class BatchIndex {
             this.endOffset = batch.nextOffset();
             this.epoch = batch.partitionLeaderEpoch();
             this.size = batch.sizeInBytes();
+            this.checksum = (int) batch.checksum();
             this.location = location;
             this.unsyncedBytes = unsyncedBytes;
         }

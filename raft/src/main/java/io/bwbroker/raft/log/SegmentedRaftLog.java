@@ -303,6 +303,18 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     }
 
     @Override
+    public long findChecksum(int epoch, long endOffset) {
+        int batchIndex = index.findByOffset(endOffset) - 1;
+        if (batchIndex < 0) {
+            return NO_CHECKSUM;
+        }
+        BatchIndex.Entry entry = index.get(batchIndex);
+        return entry.epoch == epoch && entry.endOffset == endOffset
+                ? Integer.toUnsignedLong(entry.checksum)
+                : NO_CHECKSUM;
+    }
+
+    @Override
     public SyncTimer getSyncTimer() {
         return writer.getSyncTimer();
     }

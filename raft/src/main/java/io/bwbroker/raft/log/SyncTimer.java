@@ -9,6 +9,8 @@ public final class SyncTimer {
     private static final long HUNG_SYNC_MS = 3000;
     /** After this time without a sync, the latest ones say nothing about the present. */
     private static final long IDLE_MS = 500;
+    /** Limits the effect of one pause of the process. */
+    private static final long MAX_START_DELAY_NANOS = 5_000_000;
 
     private final LongSupplier monotonicNanos;
     private long latestMs;
@@ -16,6 +18,7 @@ public final class SyncTimer {
     private long thirdLatestMs;
     private long lastEventNanos;
     private boolean syncing;
+    private volatile long meanStartDelayNanos;
 
     public SyncTimer(LongSupplier monotonicNanos) {
         this.monotonicNanos = monotonicNanos;
@@ -37,6 +40,17 @@ public final class SyncTimer {
         latestMs = durationMs;
         syncing = false;
         lastEventNanos = monotonicNanos.getAsLong();
+    }
+
+    /** Records how long the idle background thread took to wake up for a sync. Only that thread calls it. */
+    public void recordStartDelay(long delayNanos) {
+        long meanNanos = meanStartDelayNanos;
+        meanStartDelayNanos = meanNanos + (Math.min(delayNanos, MAX_START_DELAY_NANOS) - meanNanos) / 16;
+    }
+
+    /** Returns the moving average of the start delays, which is how long a thread currently waits for a processor. */
+    public long getMeanStartDelayNanos() {
+        return meanStartDelayNanos;
     }
 
     /** Returns a duration that syncs currently take at least. One slow sync does not raise it. */

@@ -44,7 +44,7 @@ final class DivergenceGuard {
         FetchResponseData.EpochEndOffset leaderEnd =
                 FetchMessages.getPartition(response).divergingEpoch();
         if (leaderEnd.epoch() < 0) {
-            // A snapshot replaces the whole log, and a leader that has imported its store cannot compare old terms.
+            // A snapshot replaces the whole log. The leader has compared the terms that it remembers.
             return !diverged;
         }
         long commonOffset = Math.min(
@@ -56,15 +56,29 @@ final class DivergenceGuard {
         }
         // A leader that has committed nothing yet may be deposed and not know it.
         if (!diverged && leader.highWatermark() >= 0) {
-            saveDiverged(true);
-            LOGGER.error(
-                    "Leader {} lacks the committed entries from offset={} to {}, so other members were rolled back. This"
-                            + " node keeps its data and does not follow. Back up its data directory before emptying it.",
-                    leader.leaderIndex(),
-                    commonOffset,
-                    committedOffset);
+            markDiverged(leader, commonOffset, committedOffset);
         }
         return false;
+    }
+
+    /** Call it when {@code sender} names another leader for the current term than this member knows. */
+    void recordReusedTerm(MessageHeader sender) {
+        if (!diverged && sender.leading()) {
+            markDiverged(
+                    sender,
+                    log.endOffsetForEpoch(sender.term() - 1).offset(),
+                    applier.getCommittedPosition().offset());
+        }
+    }
+
+    private void markDiverged(MessageHeader leader, long commonOffset, long committedOffset) {
+        saveDiverged(true);
+        LOGGER.error(
+                "Leader {} lacks the committed entries from offset={} to {}, so other members were rolled back. This"
+                        + " node keeps its data and does not follow. Back up its data directory before emptying it.",
+                leader.leaderIndex(),
+                commonOffset,
+                committedOffset);
     }
 
     private void saveDiverged(boolean value) {

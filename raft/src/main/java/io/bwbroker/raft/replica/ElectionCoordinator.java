@@ -66,6 +66,8 @@ final class ElectionCoordinator {
     private boolean leaderAlive;
 
     private long yieldDeadlineMs;
+    /** Whether this member is still in the term that it led before its start. */
+    private boolean restartedAsLeader;
 
     ElectionCoordinator(
             ReplicaEnvironment environment,
@@ -87,6 +89,7 @@ final class ElectionCoordinator {
         this.guard = guard;
         this.transfer = transfer;
         this.stateUsable = stateUsable;
+        restartedAsLeader = quorum.isResigned();
     }
 
     boolean isElectable() {
@@ -151,6 +154,9 @@ final class ElectionCoordinator {
 
     /** Returns the delay until more work is due. */
     long poll() {
+        if (restartedAsLeader) {
+            resumeLeadership();
+        }
         trackState();
         if (!quorum.isFollower()) {
             answerHeldPreVotes();
@@ -182,6 +188,23 @@ final class ElectionCoordinator {
         }
         unsentPreVotes.clear();
         return ReplicaClock.NO_DEADLINE_MS;
+    }
+
+    /** After a restart of the whole group the former leader usually has the best log, which the others wait for. */
+    private void resumeLeadership() {
+        restartedAsLeader = quorum.isResigned();
+        if (restartedAsLeader
+                && getElectablePeers()
+                                .filter(this::isWorseCandidateInCurrentTerm)
+                                .count()
+                        == environment.memberCount() - 1) {
+            engine.restartElection();
+        }
+    }
+
+    private boolean isWorseCandidateInCurrentTerm(int memberIndex) {
+        MessageHeader header = links.getLastHeader(memberIndex);
+        return header != null && header.term() == quorum.epoch() && !isBetterCandidate(memberIndex);
     }
 
     private void trackState() {

@@ -11,7 +11,6 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.raft.Isolation;
-import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /** Applies committed records to the state machine and the store. */
 final class EntryApplier {
@@ -62,10 +61,7 @@ final class EntryApplier {
 
     /** Records that the log before {@code committed} is committed, if the local log ends in the same entry there. */
     void recordCommit(LogPosition committed) {
-        OffsetAndEpoch termEnd = log.endOffsetForEpoch(committed.term());
-        if (committed.offset() > recordedCommit.offset()
-                && termEnd.epoch() == committed.term()
-                && termEnd.offset() >= committed.offset()) {
+        if (committed.offset() > recordedCommit.offset() && log.containsPosition(committed)) {
             recordedCommit = committed;
         }
     }

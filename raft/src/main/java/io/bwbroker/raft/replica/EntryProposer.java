@@ -35,7 +35,7 @@ final class EntryProposer {
         this.engine = engine;
         this.applier = applier;
         this.stateMachine = stateMachine;
-        pacer = new Pacer(options.minEntryIntervalMs());
+        pacer = new Pacer(options);
     }
 
     boolean isLeading() {
@@ -91,7 +91,7 @@ final class EntryProposer {
         if (delayMs > 0) {
             return delayMs;
         }
-        pacer.recordProposal(nowMs);
+        pacer.recordProposal(nowMs, log.getSyncTimer().getMeanStartDelayNanos());
         deferredSinceMs = 0;
         proposedEntryCount++;
         byte[] entry = stateMachine.pollEntry();

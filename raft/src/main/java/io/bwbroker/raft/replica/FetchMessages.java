@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.raft.log.DurableRaftLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -27,6 +28,15 @@ final class FetchMessages {
         return response.responses().get(0).partitions().get(0);
     }
 
+    /** Stores the checksum of the follower's last batch in {@code logStartOffset}, which the library does not use. */
+    static void setLastChecksum(FetchRequestData.FetchPartition partition, long checksum) {
+        partition.setLogStartOffset(checksum);
+    }
+
+    static long getLastChecksum(FetchRequestData.FetchPartition partition) {
+        return partition.logStartOffset();
+    }
+
     /** Returns whether {@code response} makes the follower truncate its log or replace it with a snapshot. */
     static boolean causesTruncation(FetchResponseData response) {
         if (response.responses().isEmpty()) {
@@ -34,6 +44,11 @@ final class FetchMessages {
         }
         FetchResponseData.PartitionData partition = getPartition(response);
         return partition.divergingEpoch().epoch() >= 0 || partition.snapshotId().epoch() >= 0;
+    }
+
+    static boolean namesSnapshot(FetchResponseData response) {
+        return !response.responses().isEmpty()
+                && getPartition(response).snapshotId().epoch() >= 0;
     }
 
     /** Returns whether {@code data} is a successful fetch response that continues the follower's log. */
@@ -65,7 +80,8 @@ final class FetchMessages {
         return output.putInt(partition.currentLeaderEpoch())
                 .putInt(partition.lastFetchedEpoch())
                 .putLong(partition.fetchOffset())
-                .putLong(partition.highWatermark());
+                .putLong(partition.highWatermark())
+                .putLong(getLastChecksum(partition));
     }
 
     /** The result has no replica ID: the receiver derives it from the connection. */
@@ -75,6 +91,7 @@ final class FetchMessages {
                 .setLastFetchedEpoch(input.getInt())
                 .setFetchOffset(input.getLong())
                 .setHighWatermark(input.getLong());
+        setLastChecksum(partition, input.hasRemaining() ? input.getLong() : DurableRaftLog.NO_CHECKSUM);
         var topic = new FetchRequestData.FetchTopic()
                 .setTopicId(Uuid.METADATA_TOPIC_ID)
                 .setPartitions(List.of(partition));

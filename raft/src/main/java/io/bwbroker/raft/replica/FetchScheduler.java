@@ -3,10 +3,12 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import java.util.Arrays;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.QuorumState;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,8 @@ final class FetchScheduler {
     /** Since when a commit has been waiting, or 0. */
     private long stallStartMs;
 
+    private long stallCount;
+
     FetchScheduler(
             ReplicaEnvironment environment,
             ReplicaOptions options,
@@ -102,8 +106,15 @@ final class FetchScheduler {
         follower.voting = voting;
         follower.eager &= voting;
         FetchRequestData.FetchPartition partition = getPartition(fetch);
-        follower.matchOffset = partition.lastFetchedEpoch() == term ? partition.fetchOffset() : 0;
+        follower.matchOffset = partition.lastFetchedEpoch() == term && !termHistory.isTermReused(partition)
+                ? partition.fetchOffset()
+                : 0;
         ((FetchRequestData) fetch.data()).replicaState().setReplicaId(memberIndex + (voting ? 0 : OBSERVER_ID_BASE));
+    }
+
+    /** Returns how often an eager follower was replaced for delaying a commit. */
+    long getStallCount() {
+        return stallCount;
     }
 
     void handleDisconnect(int memberIndex) {
@@ -165,7 +176,11 @@ final class FetchScheduler {
                 follower.lastResponseMs = nowMs;
                 follower.logEndAtLastResponse = log.endOffset().offset();
                 follower.appliedBytesAtLastResponse = applier.getAppliedBytes();
-                links.sendMessage(follower.index, new Response(fetch.correlationId(), createResponse(follower, fetch)));
+                FetchResponseData response = createResponse(follower, fetch);
+                if (FetchMessages.namesSnapshot(response)) {
+                    links.sendMessage(follower.index, new TermEnds(termHistory.getEncodedTermEnds()));
+                }
+                links.sendMessage(follower.index, new Response(fetch.correlationId(), response));
             } else {
                 mayHoldFetch = true;
                 long responseTimeMs = getResponseTimeMs(follower, fetch, allEager, options.heartbeatIntervalMs());
@@ -188,6 +203,12 @@ final class FetchScheduler {
     /** A validated fetch only needs its records. A heartbeat always passes the library, which tracks liveness. */
     private FetchResponseData createResponse(Follower follower, Request fetch) {
         QuorumState quorum = engine.getQuorum();
+        if (follower.matchOffset == 0 && quorum.isLeader() && termHistory.isTermReused(getPartition(fetch))) {
+            FetchResponseData response = FetchMessages.createRecordsResponse(
+                    term, quorum.leaderIdOrSentinel(), engine.getHighWatermark(), MemoryRecords.EMPTY);
+            termHistory.reportReusedTerm(getPartition(fetch), FetchMessages.getPartition(response));
+            return response;
+        }
         if (!follower.validated
                 || !quorum.isLeader()
                 || quorum.epoch() != term
@@ -259,6 +280,7 @@ final class FetchScheduler {
                         && follower.matchOffset <= highWatermark
                         && promoteFollower()) {
                     follower.eager = false;
+                    stallCount++;
                     stallStartMs = nowMs;
                 }
             }

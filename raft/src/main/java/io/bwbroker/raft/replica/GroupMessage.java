@@ -2,6 +2,7 @@ package io.bwbroker.raft.replica;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.raft.storage.LogPosition;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -24,9 +25,18 @@ sealed interface GroupMessage {
     /** Asks a follower to probe {@code neighbours}, and to measure its packet loss if {@code measuresLoss}. */
     record HealthRequest(BitSet neighbours, boolean measuresLoss) implements GroupMessage {}
 
-    /** {@code lossCount} of the latest {@code messageCount} messages to the other followers were retransmitted. */
+    /** {@code lossCount} of the latest {@code messageCount} messages to the other followers, or of the answers, were lost. */
     record HealthReport(BitSet reachableNeighbours, int syncMs, int messageCount, int lossCount)
             implements GroupMessage {}
+
+    /** Asks for a {@link LossReport}. */
+    record LossProbe() implements GroupMessage {}
+
+    /** The sender has retransmitted {@code retransmitCount} segments to the receiver since its last report. */
+    record LossReport(int retransmitCount) implements GroupMessage {}
+
+    /** The leader's {@link TermHistory}, which precedes a snapshot. */
+    record TermEnds(ByteBuffer encoded) implements GroupMessage {}
 
     /** The sender cannot start or continue the transfer. */
     record ChunkRefusal(long transferId) implements GroupMessage {}

@@ -33,6 +33,13 @@ final class HealthMonitor {
 
     private static final int LOSS_WINDOW_MESSAGE_COUNT = 200;
     private static final double MIN_LOSS_RATE = 0.02;
+    /** After a loss the leader sends probes for this long, because its entries may be too few to show a rate. */
+    private static final long PROBING_DURATION_MS = 400;
+
+    private static final long PROBE_INTERVAL_MS = 2;
+    /** Bounds the cost of probes on a network that always loses a little. */
+    private static final long MIN_PROBING_INTERVAL_MS = 5000;
+
     /** A follower counts as better from this many probes on, and sends several times as many during the period. */
     private static final int MIN_FOLLOWER_MESSAGE_COUNT = 100;
 
@@ -64,6 +71,8 @@ final class HealthMonitor {
     private final DurableRaftLog log;
     private final MemberLinks links;
     private final LeadershipTransfer transfer;
+    private final FetchScheduler fetches;
+    private final LossCounters lossCounters;
     private final Follower[] followers;
     /** The term that the following fields describe. */
     private int term = -1;
@@ -71,6 +80,9 @@ final class HealthMonitor {
     private Health health = Health.GOOD;
     private final LossMeter lossMeter;
     private long nextCheckMs;
+    private long checkedStallCount;
+    private long probingStartMs;
+    private long nextProbeMs;
 
     HealthMonitor(
             ReplicaEnvironment environment,
@@ -78,14 +90,18 @@ final class HealthMonitor {
             DurableRaftLog log,
             QuorumState quorum,
             MemberLinks links,
-            LeadershipTransfer transfer) {
+            LeadershipTransfer transfer,
+            FetchScheduler fetches,
+            LossCounters lossCounters) {
         this.quorum = quorum;
         this.probe = environment.networkProbe();
         this.clock = clock;
         this.log = log;
         this.links = links;
         this.transfer = transfer;
-        lossMeter = new LossMeter(environment, clock, links, LOSS_WINDOW_MESSAGE_COUNT);
+        this.fetches = fetches;
+        this.lossCounters = lossCounters;
+        lossMeter = new LossMeter(environment, clock, links, lossCounters, LOSS_WINDOW_MESSAGE_COUNT);
         followers = new Follower[environment.memberCount()];
         Arrays.setAll(followers, _ -> new Follower());
     }
@@ -115,6 +131,13 @@ final class HealthMonitor {
                     links.sendMessage(index, new HealthRequest(selectNeighbours(follower), health.lossRate > 0));
                 }
             }
+        }
+        if (nowMs - probingStartMs < PROBING_DURATION_MS) {
+            if (nowMs >= nextProbeMs) {
+                nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+                lossCounters.sendProbes(-1);
+            }
+            return nextProbeMs - nowMs;
         }
         return health.isGood() ? ReplicaClock.NO_DEADLINE_MS : nextCheckMs - nowMs;
     }
@@ -155,7 +178,15 @@ final class HealthMonitor {
 
     /** Loss on one connection may be the follower's, and one loss on each may have been a short partition. */
     private double measureLossRate() {
-        lossMeter.takeSample(-1);
+        long nowMs = clock.getElapsedMs();
+        if (lossMeter.takeSample(-1) > 0 && nowMs - probingStartMs >= MIN_PROBING_INTERVAL_MS) {
+            probingStartMs = nowMs;
+        }
+        // A lost acknowledgement stalls a commit, and only the answer to a probe reports it.
+        if (fetches.getStallCount() != checkedStallCount || lossMeter.getLossCount() > 0) {
+            checkedStallCount = fetches.getStallCount();
+            lossCounters.sendProbes(-1);
+        }
         double lossRate = (double) lossMeter.getLossCount() / Math.max(1, lossMeter.getMessageCount());
         boolean beginning = lossRate >= MIN_LOSS_RATE && lossMeter.countLossyConnections(2) >= 2;
         // The window is short, so its rate varies widely while the loss lasts.

@@ -3,7 +3,6 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.log.DurableRaftLog;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
-import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
 import java.util.BitSet;
 import org.apache.kafka.raft.QuorumState;
 
@@ -21,6 +20,7 @@ final class HealthReporter {
     private final DurableRaftLog log;
     private final QuorumState quorum;
     private final MemberLinks links;
+    private final LossCounters lossCounters;
     private final LossMeter lossMeter;
 
     /** The leader that is asking, or -1. */
@@ -35,13 +35,15 @@ final class HealthReporter {
             ReplicaClock clock,
             DurableRaftLog log,
             QuorumState quorum,
-            MemberLinks links) {
+            MemberLinks links,
+            LossCounters lossCounters) {
         this.environment = environment;
         this.clock = clock;
         this.log = log;
         this.quorum = quorum;
         this.links = links;
-        lossMeter = new LossMeter(environment, clock, links, PROBE_MESSAGE_COUNT);
+        this.lossCounters = lossCounters;
+        lossMeter = new LossMeter(environment, clock, links, lossCounters, PROBE_MESSAGE_COUNT);
     }
 
     void handleRequest(int senderIndex, HealthRequest request) {
@@ -89,11 +91,7 @@ final class HealthReporter {
         }
         if (nowMs >= nextProbeMs) {
             nextProbeMs = nowMs + PROBE_INTERVAL_MS;
-            for (int index = 0; index < environment.memberCount(); index++) {
-                if (index != leaderIndex) {
-                    links.sendMessage(index, new Heartbeat());
-                }
-            }
+            lossCounters.sendProbes(leaderIndex);
         }
         return nextProbeMs - nowMs;
     }

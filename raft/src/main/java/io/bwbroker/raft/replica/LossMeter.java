@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 
-/** Counts the latest messages that this member sent within its group, and how many of them TCP had to retransmit. */
+/** Counts the latest messages that this member sent within its group, and the losses on their connections. */
 final class LossMeter {
     private static final long WINDOW_MS = 10_000;
     /** A partition makes TCP repeat one message, so a further loss counts only after this many new messages. */
@@ -21,7 +21,7 @@ final class LossMeter {
         int windowLossCount;
     }
 
-    private final NetworkProbe probe;
+    private final LossCounters counters;
     private final ReplicaClock clock;
     private final MemberLinks links;
     private final int windowMessageCount;
@@ -31,8 +31,13 @@ final class LossMeter {
     private int lossCount;
 
     /** The window holds about {@code windowMessageCount} messages, or fewer if they are rare. */
-    LossMeter(ReplicaEnvironment environment, ReplicaClock clock, MemberLinks links, int windowMessageCount) {
-        this.probe = environment.networkProbe();
+    LossMeter(
+            ReplicaEnvironment environment,
+            ReplicaClock clock,
+            MemberLinks links,
+            LossCounters counters,
+            int windowMessageCount) {
+        this.counters = counters;
         this.clock = clock;
         this.links = links;
         this.windowMessageCount = windowMessageCount;
@@ -48,21 +53,24 @@ final class LossMeter {
         Arrays.setAll(connections, index -> {
             Connection connection = new Connection();
             connection.sentCount = links.getSentCount(index);
-            connection.retransmitCount = probe.getRetransmitCount(index);
+            connection.retransmitCount = counters.getLossCount(index);
             return connection;
         });
     }
 
-    /** Adds what has happened since the last call on each connection, except that to {@code excludedIndex}. */
-    void takeSample(int excludedIndex) {
+    /** Adds what has happened since the last call on each connection, except that to {@code excludedIndex}. Returns the number of new losses. */
+    int takeSample(int excludedIndex) {
+        int previousLossCount = lossCount;
         for (int index = 0; index < connections.length; index++) {
             if (index != excludedIndex && links.isConnected(index)) {
                 sampleConnection(index);
             }
         }
+        int newLossCount = lossCount - previousLossCount;
         for (Sample oldest = samples.peek(); oldest != null && isExpired(oldest); oldest = samples.peek()) {
             addToWindow(samples.remove(), -1);
         }
+        return newLossCount;
     }
 
     int getMessageCount() {
@@ -85,7 +93,7 @@ final class LossMeter {
     private void sampleConnection(int memberIndex) {
         Connection connection = connections[memberIndex];
         long sentCount = links.getSentCount(memberIndex);
-        long retransmitCount = probe.getRetransmitCount(memberIndex);
+        long retransmitCount = counters.getLossCount(memberIndex);
         int newMessageCount = (int) (sentCount - connection.sentCount);
         connection.deliveredCount = Math.min(connection.deliveredCount + newMessageCount, windowMessageCount);
         int newLossCount = Math.clamp(

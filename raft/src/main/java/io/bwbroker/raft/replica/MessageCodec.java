@@ -7,8 +7,11 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
+import io.bwbroker.raft.replica.GroupMessage.LossProbe;
+import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -36,8 +39,11 @@ final class MessageCodec {
     private static final byte RECORDS_RESPONSE = 7;
     private static final byte HEALTH_REQUEST_EXTENSION = 1;
     private static final byte HEALTH_REPORT_EXTENSION = 2;
+    private static final byte LOSS_PROBE_EXTENSION = 3;
+    private static final byte LOSS_REPORT_EXTENSION = 4;
+    private static final byte TERM_ENDS_EXTENSION = 5;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
-    private static final int MAX_FIXED_BYTES = 32;
+    private static final int MAX_FIXED_BYTES = 40;
 
     private MessageCodec() {}
 
@@ -64,6 +70,18 @@ final class MessageCodec {
                         .putInt(report.syncMs())
                         .putInt(report.messageCount())
                         .putInt(report.lossCount());
+            case LossProbe probe ->
+                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(LOSS_PROBE_EXTENSION);
+            case LossReport report ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(LOSS_REPORT_EXTENSION)
+                        .putInt(report.retransmitCount());
+            case TermEnds termEnds ->
+                header.encode(MAX_FIXED_BYTES + termEnds.encoded().remaining())
+                        .put(HEARTBEAT)
+                        .put(TERM_ENDS_EXTENSION)
+                        .put(termEnds.encoded());
             case Request request -> encodeRaftData(header, REQUEST, request.correlationId(), request.data());
             case Response response -> encodeRaftData(header, RESPONSE, response.correlationId(), response.data());
             case ChunkRequest request ->
@@ -126,6 +144,9 @@ final class MessageCodec {
             case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
             case HEALTH_REPORT_EXTENSION ->
                 new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
+            case LOSS_PROBE_EXTENSION -> new LossProbe();
+            case LOSS_REPORT_EXTENSION -> new LossReport(input.getInt());
+            case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());
             default -> new Heartbeat();
         };
     }

@@ -5,8 +5,11 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
+import io.bwbroker.raft.replica.GroupMessage.LossProbe;
+import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
+import io.bwbroker.raft.replica.GroupMessage.TermEnds;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -30,6 +33,8 @@ record MessageRouter(
         DivergenceGuard divergence,
         HealthMonitor healthMonitor,
         HealthReporter healthReporter,
+        LossCounters lossCounters,
+        TermHistory termHistory,
         FetchScheduler fetches,
         RecoveryBarriers barriers,
         ApplyScheduler applyScheduler,
@@ -57,6 +62,10 @@ record MessageRouter(
         boolean senderDiskLost = header.diskState() == DiskState.LOST
                 || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
         guard.mergeRecords(senderIndex, header.records());
+        if (namesOtherLeaderOfTerm(header)) {
+            divergence.recordReusedTerm(header);
+            return;
+        }
         guard.offerRecoveryOffset(header.recoveryOffset());
         majorityClock.recordTime(senderIndex, header.wallClockMs());
         elections.handleHeader(senderIndex, header);
@@ -85,6 +94,12 @@ record MessageRouter(
             healthReporter.handleRequest(senderIndex, request);
         } else if (message instanceof HealthReport report) {
             healthMonitor.handleReport(senderIndex, header, report);
+        } else if (message instanceof LossProbe) {
+            lossCounters.handleProbe(senderIndex);
+        } else if (message instanceof LossReport report) {
+            lossCounters.handleReport(senderIndex, report);
+        } else if (message instanceof TermEnds termEnds && !divergence.isDiverged()) {
+            termHistory.replaceTermEnds(termEnds.encoded());
         }
     }
 
@@ -156,6 +171,15 @@ record MessageRouter(
             engine.getChannel().completeRequest(senderIndex, response.correlationId(), data);
         }
         engine.runDueWork();
+    }
+
+    /** Only members that were rolled back elect a second leader in a term. The library throws when it hears of one. */
+    private boolean namesOtherLeaderOfTerm(MessageHeader header) {
+        int leaderIndex = quorum.leaderIdOrSentinel();
+        return header.leaderIndex() != leaderIndex
+                && header.term() == quorum.epoch()
+                && header.leaderIndex() >= 0
+                && leaderIndex >= 0;
     }
 
     /** The library throws when it hears that it leads a term that its disk has lost. */

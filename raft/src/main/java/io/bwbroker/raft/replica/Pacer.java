@@ -1,17 +1,23 @@
 package io.bwbroker.raft.replica;
 
 /**
- * Keeps a minimum mean interval between entries. It needs no feedback from the rounds: with one entry in flight, a slow
- * round already makes the next entry larger. See journal/pacing.md.
+ * Keeps a mean interval between entries. An entry costs processor time on every eager member however small it is, so
+ * the interval grows with the time that a thread waits for a processor. Slow disks and distant members need no rule:
+ * with one entry in flight, a long round already makes the next entry larger. See journal/replica-polls.md.
  */
 final class Pacer {
-    private final int intervalMs;
+    /** Waking a thread can take this long on an idle virtual machine. */
+    private static final long IDLE_WAIT_NANOS = 200_000;
+
+    private static final long MAX_CONTENDED_INTERVAL_MS = 40;
+
+    private final ReplicaOptions options;
 
     /** When the last entry was due at the mean interval, or when it was proposed if that was later. */
     private long scheduledTimeMs;
 
-    Pacer(int intervalMs) {
-        this.intervalMs = intervalMs;
+    Pacer(ReplicaOptions options) {
+        this.options = options;
     }
 
     /** The first two entries after an idle time need not keep the interval, so a single setup does not wait. */
@@ -19,7 +25,10 @@ final class Pacer {
         return scheduledTimeMs;
     }
 
-    void recordProposal(long nowMs) {
+    void recordProposal(long nowMs, long processorWaitNanos) {
+        long contendedIntervalMs = (processorWaitNanos - IDLE_WAIT_NANOS) * options.pacingFactor() / 1_000_000;
+        long intervalMs =
+                Math.max(options.minEntryIntervalMs(), Math.min(contendedIntervalMs, MAX_CONTENDED_INTERVAL_MS));
         scheduledTimeMs = Math.max(scheduledTimeMs + intervalMs, nowMs);
     }
 }

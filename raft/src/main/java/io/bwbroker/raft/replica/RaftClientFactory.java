@@ -20,8 +20,10 @@ import org.apache.kafka.common.metrics.MetricConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.raft.Endpoints;
+import org.apache.kafka.raft.EpochState;
 import org.apache.kafka.raft.ExpirationService;
 import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.NetworkChannel;
@@ -35,7 +37,7 @@ import org.apache.kafka.server.common.serialization.RecordSerde;
 /**
  * Constructs the library's client with a static voter set. This is the only class that uses reflection: the constructor
  * that accepts a queue, a buffer pool and a {@link Random}, and the accessor of the quorum state, are package-private,
- * and the scan for voter changes has no switch.
+ * the scan for voter changes has no switch, and the election timers have no accessor.
  */
 final class RaftClientFactory {
     private static final String CLUSTER_ID = "bwbroker";
@@ -161,6 +163,17 @@ final class RaftClientFactory {
             nextOffset.setLong(scanner.get(client), Long.MAX_VALUE);
         } catch (ReflectiveOperationException exception) {
             throw new LinkageError("kafka-raft lacks the partitionState.nextOffset field of version 4.4.0", exception);
+        }
+    }
+
+    /** {@code state} is the resigned or the unattached one. */
+    static Timer getElectionTimer(EpochState state) {
+        try {
+            Field timer = state.getClass().getDeclaredField("electionTimer");
+            timer.setAccessible(true);
+            return (Timer) timer.get(state);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("kafka-raft lacks the electionTimer field of version 4.4.0", exception);
         }
     }
 

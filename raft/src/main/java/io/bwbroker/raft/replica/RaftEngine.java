@@ -103,6 +103,17 @@ final class RaftEngine {
         deadlineMs = 0;
     }
 
+    /** Makes a resigned leader enter the next term and start a pre-vote, without the election timeout before each step. */
+    void restartElection() {
+        RaftClientFactory.getElectionTimer(quorum.resignedStateOrThrow()).reset(0);
+        pollClient();
+        if (quorum.isUnattached()) {
+            RaftClientFactory.getElectionTimer(quorum.unattachedStateOrThrow()).reset(0);
+            pollClient();
+        }
+        runDueWork();
+    }
+
     /** Syncs the log. */
     void close() {
         client.close();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.raft.QuorumState;
 import org.slf4j.Logger;
@@ -78,8 +79,10 @@ public final class RaftReplica implements Replica {
         fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
         divergence = new DivergenceGuard(metadata, log, applier);
-        HealthMonitor healthMonitor = new HealthMonitor(environment, clock, log, quorum, links, transfer);
-        HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links);
+        LossCounters lossCounters = new LossCounters(environment, clock, links);
+        HealthMonitor healthMonitor =
+                new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
+        HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
         elections = new ElectionCoordinator(
                 environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
         RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
@@ -103,6 +106,8 @@ public final class RaftReplica implements Replica {
                 divergence,
                 healthMonitor,
                 healthReporter,
+                lossCounters,
+                termHistory,
                 fetches,
                 barriers,
                 applyScheduler,
@@ -198,7 +203,11 @@ public final class RaftReplica implements Replica {
         RequestChannel channel = engine.getChannel();
         for (var request = channel.pollUnsentRequest(); request != null; request = channel.pollUnsentRequest()) {
             int memberIndex = request.destination().id();
-            if (request.data() instanceof EndQuorumEpochRequestData resignation) {
+            if (request.data() instanceof FetchRequestData fetch) {
+                FetchRequestData.FetchPartition partition = FetchMessages.getPartition(fetch);
+                FetchMessages.setLastChecksum(
+                        partition, log.findChecksum(partition.lastFetchedEpoch(), partition.fetchOffset()));
+            } else if (request.data() instanceof EndQuorumEpochRequestData resignation) {
                 transfer.nameSuccessor(resignation);
             }
             if (request.data() instanceof VoteRequestData) {

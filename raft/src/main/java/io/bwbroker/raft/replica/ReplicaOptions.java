@@ -12,6 +12,7 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum mean time between proposed entries
+ * @param pacingFactor the mean time between entries as a multiple of the excess wait for a processor
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
  *     replicates to every follower eagerly
@@ -30,6 +31,7 @@ public record ReplicaOptions(
         boolean electOnDisconnect,
         int maxInFlightEntries,
         int minEntryIntervalMs,
+        int pacingFactor,
         int deferredEntryDelayMs,
         int lazyReplicationIntervalMs,
         int promotionDelayMs,
@@ -46,6 +48,7 @@ public record ReplicaOptions(
         requireRange("electionTimeoutMs", electionTimeoutMs, 1, 60_000);
         requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
         requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
+        requireRange("pacingFactor", pacingFactor, 0, 1000);
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
         requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
         requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
@@ -69,6 +72,7 @@ public record ReplicaOptions(
                 // Lowers latency where many nodes share the processors, and raises it on machines of their own.
                 // `cluster up` sets it from the number of nodes per core. See journal/pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
+                settings.readInteger("pacingFactor", 100),
                 settings.readInteger("deferredEntryDelayMs", 50),
                 settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
                 settings.readInteger("promotionDelayMs", 25),

@@ -167,8 +167,11 @@ final class StoreImporter {
         if (finalPosition == null) {
             return chunkDelayMs;
         }
-        // At start-up a store that is ahead of the log means a lost disk, so the log must get there first.
-        if (log.getDurableEndOffset() < finalPosition.offset()) {
+        // A store that is ahead of the log means a lost disk at start-up, and one that a different entry continues
+        // means
+        // divergence. So the log must get there first.
+        if (finalPosition.offset() > log.startOffset()
+                && (log.getDurableEndOffset() < finalPosition.offset() || !log.containsPosition(finalPosition))) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         current.installing = true;

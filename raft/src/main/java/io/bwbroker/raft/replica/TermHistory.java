@@ -27,8 +27,23 @@ final class TermHistory {
     TermHistory(VersionedMetadata metadata, DurableRaftLog log) {
         this.metadata = metadata;
         this.log = log;
-        ByteBuffer input = metadata.readValue(METADATA_NAME);
-        while (input != null && input.hasRemaining()) {
+        decodeTermEnds(getEncodedTermEnds());
+    }
+
+    ByteBuffer getEncodedTermEnds() {
+        ByteBuffer stored = metadata.readValue(METADATA_NAME);
+        return stored == null ? ByteBuffer.allocate(0) : stored;
+    }
+
+    /** Adopts the history of a leader whose snapshot is about to replace this member's log. */
+    void replaceTermEnds(ByteBuffer encoded) {
+        decodeTermEnds(encoded);
+        saveTermEnds();
+    }
+
+    private void decodeTermEnds(ByteBuffer input) {
+        termEnds.clear();
+        while (input.hasRemaining()) {
             termEnds.add(new TermEnd(input.getInt(), input.getInt(), input.getLong()));
         }
     }
@@ -49,10 +64,33 @@ final class TermHistory {
         while (termEnds.size() > MAX_TERM_COUNT) {
             termEnds.removeFirst();
         }
+        saveTermEnds();
+    }
+
+    private void saveTermEnds() {
         metadata.writeValue(
                 METADATA_NAME,
                 output -> termEnds.forEach(
                         end -> output.putInt(end.term).putInt(end.nextTerm).putLong(end.endOffset)));
+    }
+
+    /**
+     * Returns whether the follower's last batch differs from the local one of the same term and offset. Members that were
+     * rolled back can use a term twice, which the library cannot detect.
+     */
+    boolean isTermReused(FetchRequestData.FetchPartition fetch) {
+        long followerChecksum = FetchMessages.getLastChecksum(fetch);
+        long localChecksum = log.findChecksum(fetch.lastFetchedEpoch(), fetch.fetchOffset());
+        return followerChecksum != localChecksum
+                && followerChecksum != DurableRaftLog.NO_CHECKSUM
+                && localChecksum != DurableRaftLog.NO_CHECKSUM;
+    }
+
+    /** Makes {@code response} say that the logs agree at most up to the start of the follower's last term. */
+    void reportReusedTerm(FetchRequestData.FetchPartition fetch, FetchResponseData.PartitionData response) {
+        int previousTerm = fetch.lastFetchedEpoch() - 1;
+        setDivergence(
+                response, previousTerm, log.endOffsetForEpoch(previousTerm).offset());
     }
 
     /** Replaces the snapshot in {@code response} with the point of divergence, if the log of {@code fetch} has one. */

@@ -173,6 +173,18 @@ class FailoverTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void restartedGroupElectsOnceItsMembersAreConnected(int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            fixture.startLoad(1);
+            fixture.scheduler.runFor(20);
+            IntStream.range(0, memberCount).forEach(fixture.group::crashMember);
+            fixture.group.startAll();
+            assertThat(awaitNewLeader(fixture, -1)).isLessThan(300);
+        });
+    }
+
     @Test
     void majorityTimeIgnoresOneWrongClockAndFollowsTwo() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);

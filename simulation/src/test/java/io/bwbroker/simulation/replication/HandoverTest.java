@@ -18,7 +18,8 @@ class HandoverTest {
         NEIGHBOUR_CUT,
         SLOW_DISK,
         VERY_SLOW_DISK,
-        PACKET_LOSS;
+        PACKET_LOSS,
+        INBOUND_PACKET_LOSS;
 
         void inject(GroupFixture fixture, int index) {
             switch (this) {
@@ -26,6 +27,7 @@ class HandoverTest {
                 case SLOW_DISK -> fixture.group.setDiskLatency(index, 100);
                 case VERY_SLOW_DISK -> fixture.group.setDiskLatency(index, 450);
                 case PACKET_LOSS -> fixture.group.setPacketLoss(index, 0.05);
+                case INBOUND_PACKET_LOSS -> fixture.group.setInboundPacketLoss(index, 0.05);
             }
         }
     }
@@ -58,7 +60,9 @@ class HandoverTest {
         "SLOW_DISK, 5, 2000",
         "VERY_SLOW_DISK, 3, 3000",
         "PACKET_LOSS, 3, 3000",
-        "PACKET_LOSS, 5, 3000"
+        "PACKET_LOSS, 5, 3000",
+        "INBOUND_PACKET_LOSS, 3, 3000",
+        "INBOUND_PACKET_LOSS, 5, 3000"
     })
     void impairedLeaderHandsOverOnce(Fault fault, int memberCount, long limitMs) {
         runSeeds(memberCount, fixture -> {
@@ -85,7 +89,7 @@ class HandoverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"NEIGHBOUR_CUT", "SLOW_DISK", "PACKET_LOSS"})
+    @EnumSource(names = {"NEIGHBOUR_CUT", "SLOW_DISK", "PACKET_LOSS", "INBOUND_PACKET_LOSS"})
     void faultOfEveryMemberCausesNoElection(Fault fault) {
         runSeeds(3, fixture -> {
             fixture.getRunningMembers().forEach(index -> fault.inject(fixture, index));
@@ -111,6 +115,27 @@ class HandoverTest {
         runSeeds(3, fixture -> {
             fixture.group.cutFromNeighbour(fixture.getFollower(1), 0);
             fixture.group.cutFromNeighbour(fixture.getFollower(2), 2);
+            fault.inject(fixture, fixture.group.findLeader());
+            assertNoElection(fixture);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PACKET_LOSS, 3", "PACKET_LOSS, 5", "INBOUND_PACKET_LOSS, 3", "INBOUND_PACKET_LOSS, 5"})
+    void lossyLeaderHandsOverUnderLightLoad(Fault fault, int memberCount) {
+        runSeeds(memberCount, fixture -> {
+            fixture.startLoad(12);
+            int leader = fixture.group.findLeader();
+            fault.inject(fixture, leader);
+            assertThat(awaitHandover(fixture, leader)).isLessThan(3000);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PACKET_LOSS", "INBOUND_PACKET_LOSS"})
+    void lossOfTwoMembersDoesNotCirculateLeadership(Fault fault) {
+        runSeeds(3, fixture -> {
+            fault.inject(fixture, fixture.getFollower(1));
             fault.inject(fixture, fixture.group.findLeader());
             assertNoElection(fixture);
         });

@@ -92,7 +92,7 @@ final class HistoryStateMachine implements StateMachine {
     @Override
     public void onLeadershipGained(int term) {
         assertThat(leading).as("leading before onLeadershipGained").isFalse();
-        assertThat(history.termsWithLeader.add(term))
+        assertThat(history.termsWithLeader.add(term) || history.forkAllowed)
                 .as("first leader of term=%s", term)
                 .isTrue();
         leading = true;

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.raft.replica.Replica.Role;
 import io.bwbroker.raft.replica.ReplicaOptions;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,7 +141,62 @@ class OldDiskTest {
                 () -> group.getStateMachine(stale).getAppliedCount() > 10 + laterEntryCount);
         fixture.stopLoad();
         group.resumeMember(leader);
+        assertFormerLeaderKeeps(batches, startOffset);
+    }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void memberKeepsCommittedEntriesOfAReusedTerm(long seed) {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(3, seed, ReplicaOptions.DEFAULT);
+        group.crashMember(leader);
+        fixture.commitEntries(5);
+        group.startMember(leader);
+        fixture.awaitConvergence();
+        List<SimulatedDisk.Batch> batches = rollBackFollowers(backups);
+        fixture.commitEntries(20);
+        assertFormerLeaderKeeps(batches, 0);
+    }
+
+    @Test
+    void memberKeepsCommittedEntriesThatAnImportedStoreLacks() {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(5, 1, GroupFixture.SMALL_CHECKPOINTS);
+        fixture.commitEntries(5);
+        List<SimulatedDisk.Batch> batches = rollBackFollowers(backups);
+        fixture.commitEntries(5);
+        int importer = fixture.getFollower(fixture.getFollower(1) == leader ? 2 : 1);
+        group.crashMember(importer);
+        fixture.commitEntries(400);
+        group.startMember(importer);
+        fixture.awaitConvergence();
+        fixture.scheduler.runFor(500);
+        SimulatedProcess process = group.getProcess(group.findLeader());
+        process.execute(() -> process.getReplica().transferLeadership(importer));
+        fixture.awaitRole(importer, Role.LEADER);
+        assertFormerLeaderKeeps(batches, 0);
+    }
+
+    private Map<Integer, SimulatedDisk> copyFollowers(int memberCount, long seed, ReplicaOptions options) {
+        fixture = GroupFixture.startGroup(memberCount, seed, options);
+        group = fixture.group;
+        leader = group.findLeader();
+        fixture.commitEntries(5);
+        fixture.awaitConvergence();
+        return fixture.getRunningMembers()
+                .filter(index -> index != leader)
+                .boxed()
+                .collect(Collectors.toMap(index -> index, group::copyDisk));
+    }
+
+    /** Restarts the other members from {@code backups} while {@code leader} is down, and returns its log. */
+    private List<SimulatedDisk.Batch> rollBackFollowers(Map<Integer, SimulatedDisk> backups) {
+        group.crashMember(leader);
+        fixture.history.allowFork();
+        backups.forEach(group::restoreVolume);
+        backups.keySet().forEach(group::startMember);
+        return List.copyOf(group.getDisk(leader).batches);
+    }
+
+    private void assertFormerLeaderKeeps(List<SimulatedDisk.Batch> batches, long startOffset) {
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             group.startMember(leader);
             fixture.scheduler.runFor(5000);

@@ -206,6 +206,10 @@ public final class SimulatedGroup<M extends StateMachine> {
         network.setLossRate(index, lossRate);
     }
 
+    public void setInboundPacketLoss(int index, double lossRate) {
+        network.setInboundLossRate(index, lossRate);
+    }
+
     /** Makes one of {@link SimulatedProbe#NEIGHBOUR_COUNT} neighbours look unreachable until {@link #healPartitions}. */
     public void cutFromNeighbour(int index, int neighbourIndex) {
         members.get(index).cutNeighbours.set(neighbourIndex);

@@ -21,6 +21,7 @@ final class SimulatedNetwork {
     private final Endpoint[] endpoints;
     private final boolean[][] blocked;
     private final double[] lossRates;
+    private final double[] inboundLossRates;
     private final long[][] retransmitCounts;
     private long messageCount;
 
@@ -30,6 +31,7 @@ final class SimulatedNetwork {
         endpoints = new Endpoint[memberCount];
         blocked = new boolean[memberCount][memberCount];
         lossRates = new double[memberCount];
+        inboundLossRates = new double[memberCount];
         retransmitCounts = new long[memberCount][memberCount];
     }
 
@@ -43,6 +45,10 @@ final class SimulatedNetwork {
 
     void setLossRate(int fromIndex, double lossRate) {
         lossRates[fromIndex] = lossRate;
+    }
+
+    void setInboundLossRate(int toIndex, double lossRate) {
+        inboundLossRates[toIndex] = lossRate;
     }
 
     long getRetransmitCount(int fromIndex, int toIndex) {
@@ -179,7 +185,8 @@ final class SimulatedNetwork {
         void transmit(Runnable delivery) {
             inTransit.add(delivery);
             int ownerIndex = owner.process.getIndex();
-            if (lossRates[ownerIndex] > 0 && random.nextDouble() < lossRates[ownerIndex]) {
+            double lossRate = lossRates[ownerIndex] + inboundLossRates[peerIndex];
+            if (lossRate > 0 && random.nextDouble() < lossRate) {
                 retransmitCounts[ownerIndex][peerIndex]++;
                 // Later segments reveal a loss at once, and only a loss without them waits for the timer.
                 if (inTransit.size() == 1) {

@@ -198,6 +198,19 @@ final class SimulatedRaftLog implements DurableRaftLog {
     }
 
     @Override
+    public long findChecksum(int epoch, long endOffset) {
+        if (endOffset <= startOffset() || endOffset > disk.getLogEndOffset()) {
+            return NO_CHECKSUM;
+        }
+        SimulatedDisk.Batch batch = disk.batches.get((int) (endOffset - 1 - startOffset()));
+        return batch.term() == epoch
+                ? MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes()))
+                        .firstBatch()
+                        .checksum()
+                : NO_CHECKSUM;
+    }
+
+    @Override
     public SyncTimer getSyncTimer() {
         return syncTimer;
     }

@@ -1,0 +1,56 @@
+package io.bwbroker.raft.replica;
+
+import io.bwbroker.raft.replica.GroupMessage.LossProbe;
+import io.bwbroker.raft.replica.GroupMessage.LossReport;
+
+/**
+ * Counts the lost segments of each connection in both directions. Only its sender knows that a segment was lost, so a
+ * member learns of inbound losses from the answers to its probes.
+ */
+final class LossCounters {
+    /** Losses since a report of this age may be old, so they count as one. */
+    private static final long MAX_REPORT_AGE_MS = 1000;
+
+    private final NetworkProbe probe;
+    private final ReplicaClock clock;
+    private final MemberLinks links;
+    private final long[] inboundLossCounts;
+    private final long[] reportedRetransmitCounts;
+    private final long[] reportTimesMs;
+
+    LossCounters(ReplicaEnvironment environment, ReplicaClock clock, MemberLinks links) {
+        this.probe = environment.networkProbe();
+        this.clock = clock;
+        this.links = links;
+        inboundLossCounts = new long[environment.memberCount()];
+        reportedRetransmitCounts = new long[environment.memberCount()];
+        reportTimesMs = new long[environment.memberCount()];
+    }
+
+    /** Returns a counter that can also fall, after a reconnection or a needless retransmission. */
+    long getLossCount(int memberIndex) {
+        return probe.getRetransmitCount(memberIndex) + inboundLossCounts[memberIndex];
+    }
+
+    /** Sends one probe to every connected member except {@code excludedIndex}. */
+    void sendProbes(int excludedIndex) {
+        for (int index = 0; index < inboundLossCounts.length; index++) {
+            if (index != excludedIndex) {
+                links.sendMessage(index, new LossProbe());
+            }
+        }
+    }
+
+    void handleProbe(int senderIndex) {
+        long retransmitCount = probe.getRetransmitCount(senderIndex);
+        int limit = clock.getElapsedMs() - reportTimesMs[senderIndex] > MAX_REPORT_AGE_MS ? 1 : Integer.MAX_VALUE;
+        int newCount = Math.clamp(retransmitCount - reportedRetransmitCounts[senderIndex], -limit, limit);
+        reportedRetransmitCounts[senderIndex] = retransmitCount;
+        reportTimesMs[senderIndex] = clock.getElapsedMs();
+        links.sendMessage(senderIndex, new LossReport(newCount));
+    }
+
+    void handleReport(int senderIndex, LossReport report) {
+        inboundLossCounts[senderIndex] += report.retransmitCount();
+    }
+}
