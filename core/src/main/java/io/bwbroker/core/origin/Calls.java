@@ -21,6 +21,7 @@ public final class Calls {
     public final class Call<T> {
         private final Consumer<Reply<T>> callback;
         private final long startMs = context.getNowMs();
+        private boolean open = true;
         private @Nullable Runnable timeoutAction;
         private RequestQueue.@Nullable Waiter waiter;
         private RequestQueue.@Nullable Permit permit;
@@ -30,7 +31,9 @@ public final class Calls {
         }
 
         public void complete(Reply<T> reply) {
-            if (openCalls.remove(this)) {
+            if (open) {
+                open = false;
+                openCalls.remove(this);
                 leaveQueue();
                 if (permit != null) {
                     permit.release();
@@ -67,7 +70,7 @@ public final class Calls {
         }
 
         boolean isOpen() {
-            return openCalls.contains(this);
+            return open;
         }
 
         long getAgeMs() {

@@ -35,24 +35,30 @@ public final class CustomerHandler {
         ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         call.onTimeout(() -> answerPending(key, call));
-        loadReferenced(
-                customer,
-                normalized,
-                call,
-                () -> load(key, call, () -> {
-                    Reservation existing = context.log().findReservation(key);
-                    if (existing == null) {
-                        startSetup(key, resolver.resolve(customer, requestId, normalized), call);
-                    } else if (RequestSyntax.removeEmptyPaths(existing.getRequest())
-                            .equals(normalized)) {
-                        awaitOutcome(key, call);
-                    } else {
-                        throw new InvalidInputException(
-                                Reply.Kind.PARAMETER_MISMATCH,
-                                "request_id",
-                                requestId + " was used with different parameters");
-                    }
-                }));
+        if (RequestSyntax.findReferencedId(normalized) == null
+                && context.store().isResident(key)) {
+            // The hottest call, so it allocates no continuations.
+            startOrJoin(key, customer, requestId, normalized, call);
+        } else {
+            loadReferenced(
+                    customer,
+                    normalized,
+                    call,
+                    () -> load(key, call, () -> startOrJoin(key, customer, requestId, normalized, call)));
+        }
+    }
+
+    private void startOrJoin(
+            ByteString key, String customer, String requestId, ReservationRequest request, Call<Reservation> call) {
+        Reservation existing = context.log().findReservation(key);
+        if (existing == null) {
+            startSetup(key, resolver.resolve(customer, requestId, request), call);
+        } else if (RequestSyntax.removeEmptyPaths(existing.getRequest()).equals(request)) {
+            awaitOutcome(key, call);
+        } else {
+            throw new InvalidInputException(
+                    Reply.Kind.PARAMETER_MISMATCH, "request_id", requestId + " was used with different parameters");
+        }
     }
 
     public void getReservation(String customer, String requestId, Call<Reservation> call) {

@@ -17,8 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays the collapses of journal/overload.md, and checks the promises of docs/overload.md. All times are virtual. */
 class FlowControlTest {
-    private static final Runnable IDLE = () -> {};
-
     @ParameterizedTest
     @CsvSource({"1, 3", "1, 10", "35, 3", "35, 10"})
     void floodWithRetriesKeepsGoodputAndServesOthers(int originCount, int overloadFactor) {
@@ -57,7 +55,7 @@ class FlowControlTest {
         model.hub.setupsPerS = 500;
         model.runFor(2000, () -> kickoff.reserve(3));
         model.hub.setupsPerS = 4000;
-        model.runFor(6000, IDLE);
+        model.runFor(6000);
 
         assertThat(kickoff.confirmedCount).isEqualTo(kickoff.sentCount);
     }
@@ -70,7 +68,7 @@ class FlowControlTest {
         Client kickoff = model.createClient("second", "z");
 
         model.runFor(1000, () -> burst.reserve(7));
-        model.runFor(2600, IDLE);
+        model.runFor(2600);
         model.runFor(1000, () -> kickoff.reserve(1));
 
         assertThat(burst.confirmedCount).isEqualTo(7000);
@@ -101,7 +99,7 @@ class FlowControlTest {
         Client client = model.createClient("jelvane", "z");
 
         model.runFor(5000, () -> client.reserve(model.nowMs % 5 == 0 ? 1 : 0));
-        model.runFor(5000, IDLE);
+        model.runFor(5000);
 
         assertThat(client.confirmedCount).isEqualTo(1000);
         assertThat(client.shedCount).isZero();
@@ -153,9 +151,9 @@ class FlowControlTest {
         List<Reply<Reservation>> replies = new ArrayList<>();
         origin.reserve("jelvane", "last", OverloadModel.createRequest("z"), replies::add);
 
-        model.runFor(5200, IDLE);
+        model.runFor(5200);
         origin.getReservation("jelvane", "last", replies::add);
-        model.runFor(1, IDLE);
+        model.runFor(1);
 
         assertThat(replies)
                 .extracting(reply -> ((Reply.Failure<Reservation>) reply).kind())
@@ -178,7 +176,7 @@ class FlowControlTest {
         // Two groups fill the window, and 32 the queue.
         assertThat(replies).hasSize(6).allMatch(Reply.Failure.class::isInstance);
         replies.clear();
-        model.runFor(4000, IDLE);
+        model.runFor(4000);
 
         assertThat(replies)
                 .hasSize(34)

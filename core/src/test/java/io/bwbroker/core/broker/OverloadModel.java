@@ -111,7 +111,7 @@ final class OverloadModel {
         for (int i = 0; i < originCount; i++) {
             startOrigin();
         }
-        runFor(1000, () -> {});
+        runFor(1000);
     }
 
     static ReservationRequest createRequest(String destinationDomain) {
@@ -125,6 +125,10 @@ final class OverloadModel {
 
     Client createClient(String customer, String destinationDomain) {
         return new Client(customer, destinationDomain);
+    }
+
+    void runFor(long durationMs) {
+        runFor(durationMs, () -> {});
     }
 
     /** Runs {@code step} once in each millisecond. */
