@@ -111,11 +111,13 @@ public final class ChaosCommand implements Callable<Integer> {
         if (topology != null) {
             return runner.runOnNewCluster(scenario, topology);
         }
-        return directory != null
-                ? runner.runOnExistingCluster(scenario, directory)
-                : runner.runOnNewCluster(
-                        scenario,
-                        Objects.requireNonNullElse(preset, Preset.MEDIUM).generateFederation());
+        if (directory != null) {
+            return runner.runOnExistingCluster(scenario, directory);
+        }
+        Federation federation =
+                Objects.requireNonNullElse(preset, Preset.MEDIUM).generateFederation();
+        return runner.runOnNewCluster(
+                scenario, Overload.SCENARIOS.contains(scenario) ? Overload.addSecondCustomer(federation) : federation);
     }
 
     private static Stream<Scenario> listScenarios() {

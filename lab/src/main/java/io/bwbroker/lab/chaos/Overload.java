@@ -2,6 +2,8 @@ package io.bwbroker.lab.chaos;
 
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
+import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
 import io.bwbroker.lab.load.LoadClient;
@@ -59,10 +61,17 @@ final class Overload {
 
     private final ScenarioRun run;
     private final LoadClient client;
+    private final LoadClient secondClient;
     private final String busiestOrigin;
 
     private Overload(ScenarioRun run) throws InterruptedException {
         this.run = run;
+        if (run.connection.listCustomers().size() < 2) {
+            throw ScenarioException.createSkip("needs a cluster with two customers");
+        }
+        Connection second = new Connection(
+                run.connection.getDirectory(), run.connection.listCustomers().getLast());
+        secondClient = run.adoptClient(new LoadClient(second, ScenarioRun.RETRY_POLICY, null));
         client = run.openClient(ScenarioRun.RETRY_POLICY);
         busiestOrigin = Stream.generate(createFeeds(false))
                 .limit(10_000)
@@ -72,6 +81,12 @@ final class Overload {
                 .max(Map.Entry.comparingByValue())
                 .orElseThrow()
                 .getKey();
+    }
+
+    static Federation addSecondCustomer(Federation federation) {
+        List<String> customers = List.of(federation.customers().getFirst(), "second-customer");
+        return new Federation(
+                federation.currency(), customers, federation.domains(), federation.links(), federation.sites());
     }
 
     private static Scenario createScenario(String name, String description, Measurement measurement) {
@@ -212,7 +227,7 @@ final class Overload {
     }
 
     private Background startSecondCustomer(Supplier<Call> feeds) throws InterruptedException {
-        return startLoad(createRun(run.openClientOfNewCustomer(busiestOrigin), feeds), SECOND_CUSTOMER_RATE_PER_S);
+        return startLoad(createRun(secondClient, feeds), SECOND_CUSTOMER_RATE_PER_S);
     }
 
     private void finishSecondCustomer(Background secondCustomer) {

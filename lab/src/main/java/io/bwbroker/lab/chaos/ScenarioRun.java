@@ -62,7 +62,9 @@ final class ScenarioRun implements AutoCloseable {
         this.historyFile = historyFile;
         this.ratePerS = ratePerS;
         this.seed = seed;
-        connection = new Connection(cluster.getDirectory().path(), null);
+        Path directory = cluster.getDirectory().path();
+        connection = new Connection(
+                directory, new Connection(directory, null).listCustomers().getFirst());
         faults = new FaultInjector(cluster);
         history = new HistoryWriter(historyFile, connection.getCustomer());
         operators = connection.openOperators();
@@ -79,15 +81,6 @@ final class ScenarioRun implements AutoCloseable {
     /** Returns a connected client whose responses go to the history. It is closed with this run. */
     LoadClient openClient(RetryPolicy policy) throws InterruptedException {
         return adoptClient(new LoadClient(connection, policy, history));
-    }
-
-    /** Returns a connected client of a new customer, which has a token only in {@code origin}. */
-    LoadClient openClientOfNewCustomer(String origin) throws InterruptedException {
-        String token = getOperator(origin)
-                .call("POST", "/v1/domain/tokens", Map.of("customer", "second-customer"))
-                .path("token")
-                .asText();
-        return adoptClient(new LoadClient(Map.of(getOperator(origin).getEndpoint(), token), RETRY_POLICY, null));
     }
 
     LoadClient adoptClient(LoadClient client) throws InterruptedException {

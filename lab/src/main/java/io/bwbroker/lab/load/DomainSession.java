@@ -9,6 +9,8 @@ import io.bwbroker.client.RetryRules;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -19,12 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class DomainSession {
     private static final int RESPONSE_TIMEOUT_MS = (int) RetryRules.RESPONSE_TIMEOUT.toMillis();
 
+    /** Below a node's limit on streams. Further calls wait here, where they cost nothing and cannot time out. */
+    private static final int MAX_AWAITED_COUNT = 16_000;
+
     final EventLoop eventLoop;
 
     private final List<NodeConnection> connections;
     private final RetryPolicy policy;
     private final LoadClient.Observer observer;
+    private final Deque<OpenCall> unsentCalls = new ArrayDeque<>();
     private @Nullable NodeConnection leader;
+    private int awaitedCount;
 
     static final class OpenCall {
         final Call call;
@@ -72,6 +79,9 @@ final class DomainSession {
     }
 
     void runTimers(long nowNanos) {
+        while (awaitedCount < MAX_AWAITED_COUNT && !unsentCalls.isEmpty()) {
+            sendCall(unsentCalls.remove());
+        }
         for (NodeConnection connection : connections) {
             if (connection.runTimers(nowNanos, MILLISECONDS.toNanos(policy.silenceTimeoutMs()))) {
                 // Followers may have forwarded their calls to a silent leader.
@@ -128,11 +138,12 @@ final class DomainSession {
     }
 
     /** Returns whether the unfinished call now awaits no exchange and must be repeated. */
-    private static boolean stopAwaiting(Exchange exchange) {
+    private boolean stopAwaiting(Exchange exchange) {
         if (!exchange.awaited) {
             return false;
         }
         exchange.awaited = false;
+        awaitedCount--;
         exchange.openCall.awaitedExchangeCount--;
         return exchange.openCall.awaitedExchangeCount == 0 && !exchange.openCall.finished;
     }
@@ -161,6 +172,10 @@ final class DomainSession {
 
     private void sendCall(OpenCall openCall) {
         if (openCall.finished) {
+            return;
+        }
+        if (awaitedCount >= MAX_AWAITED_COUNT) {
+            unsentCalls.add(openCall);
             return;
         }
         NodeConnection connection = selectNode();
@@ -200,6 +215,7 @@ final class DomainSession {
         }
         long nowNanos = System.nanoTime();
         openCall.awaitedExchangeCount++;
+        awaitedCount++;
         connection.sendRequest(
                 new Exchange(openCall, nowNanos, nowNanos + MILLISECONDS.toNanos(timeoutMs), cancelOnTimeout));
     }
