@@ -9,14 +9,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.bwbroker.client.Json;
 import io.bwbroker.lab.load.CommandResult;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,11 +26,6 @@ class ChaosIT {
     private static final String PRESET = CORE_COUNT >= 8 ? "medium" : "small";
     private static final int FULL_SCALE_CORE_COUNT = 32;
     private static final long FULL_SCALE_MEMORY_BYTES = 48L << 30;
-
-    /** Benchmarks have sustained the kickoff rate with about this share stolen, and no run has with 27%. */
-    private static final double MAX_STOLEN_CPU_SHARE = 0.05;
-
-    private static final Path CPU_COUNTERS = Path.of("/proc/stat");
 
     static Stream<String> listScenarios() {
         return Scenario.ALL.stream().map(Scenario::name).filter(name -> !name.equals("last-capacity"));
@@ -56,6 +44,11 @@ class ChaosIT {
     }
 
     @Test
+    void survivesLeaderKillWithFlagsOfNodeCommand() throws Exception {
+        assertPasses("leader-kill", "small", "", "--node-flags");
+    }
+
+    @Test
     @Tag("full-scale")
     void survivesLeaderKillAtFullScale() throws Exception {
         long memoryBytes =
@@ -63,12 +56,6 @@ class ChaosIT {
         assumeTrue(
                 CORE_COUNT >= FULL_SCALE_CORE_COUNT && memoryBytes >= FULL_SCALE_MEMORY_BYTES,
                 "the full federation under load needs 32 cores and 48 GiB");
-
-        double stolenShare = Files.exists(CPU_COUNTERS) ? measureStolenCpuShare() : 0;
-        System.out.println("full-scale stolenShare=" + stolenShare);
-        assumeTrue(
-                stolenShare <= MAX_STOLEN_CPU_SHARE,
-                "stolenShare=" + stolenShare + " exceeds MAX_STOLEN_CPU_SHARE=" + MAX_STOLEN_CPU_SHARE);
 
         assertPasses("leader-kill", "jelvane", "");
     }
@@ -81,36 +68,10 @@ class ChaosIT {
         assertThat(result.stderr()).contains("unknown scenario no-such-fault").doesNotContain("running");
     }
 
-    /** Keeps every core busy for 10 s without the product, and returns the share of that time that Linux counts as stolen. */
-    private static double measureStolenCpuShare() throws Exception {
-        long[] before = readCpuTicks();
-        long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-        try (ExecutorService executor = Executors.newFixedThreadPool(CORE_COUNT)) {
-            for (int i = 0; i < CORE_COUNT; i++) {
-                executor.execute(() -> {
-                    while (System.nanoTime() - endNanos < 0) {
-                        ThreadLocalRandom.current().nextLong();
-                    }
-                });
-            }
-        }
-        long[] after = readCpuTicks();
-        return (double) (after[7] - before[7])
-                / (Arrays.stream(after).sum() - Arrays.stream(before).sum());
-    }
-
-    /** Returns the first eight counters of /proc/stat, of which the last is the stolen time. */
-    private static long[] readCpuTicks() throws Exception {
-        return Pattern.compile(" +")
-                .splitAsStream(Files.readAllLines(CPU_COUNTERS).getFirst())
-                .skip(1)
-                .limit(8)
-                .mapToLong(Long::parseLong)
-                .toArray();
-    }
-
-    private static void assertPasses(String scenario, String preset, String nodeOptions) throws Exception {
+    private static void assertPasses(String scenario, String preset, String nodeOptions, String... options)
+            throws Exception {
         ProcessBuilder process = CommandResult.createBwbrokerProcess("chaos", scenario, "--preset", preset, "--json");
+        process.command().addAll(List.of(options));
         process.environment().merge("BWBROKER_NODE_OPTS", nodeOptions, (inherited, added) -> inherited + " " + added);
 
         CommandResult result = CommandResult.runProcess(process);
