@@ -1,7 +1,7 @@
 import { callApi } from "./api.js";
 import { createBadge, createHtml, createRow, getElement, runAction } from "./dom.js";
-import { formatMoney, formatRefusal } from "./format.js";
-import { parseDurationS, parseMbps } from "./inputs.js";
+import { formatAlternatives, formatInputTime, formatMoney, formatRefundTerms, formatRefusal } from "./format.js";
+import { parseDurationS, parseLabels, parseMbps, parseMicros } from "./inputs.js";
 
 /** @typedef {"editing" | "sending" | "refused" | "booked"} Phase */
 
@@ -13,40 +13,104 @@ function getInput(id) {
   return getElement(id, HTMLInputElement);
 }
 
-/** @returns {PurchaseParameters & { source: string }} */
-function readParameters() {
+/**
+ * @param {Relations} relations
+ * @returns {PurchaseParameters & { source: string }}
+ */
+function readParameters(relations) {
   return {
     request_id: getInput("request-id").value.trim(),
     source: getInput("source").value.trim(),
     destination: getInput("destination").value.trim(),
     mbps: parseMbps(getInput("gbps").value),
     duration_s: parseDurationS(getInput("minutes").value),
-    start: getInput("start").value ? new Date(getInput("start").valueAsNumber).toISOString() : undefined,
+    start: getInput("start").value ? new Date(getInput("start").value).toISOString() : undefined,
     backup: getInput("backup").checked,
+    max_price_micros: parseMicros(getInput("max-price").value),
+    labels: parseLabels(getInput("labels").value),
+    ...relations,
   };
 }
 
 /** @param {PurchaseParameters} parameters */
-function writeParameters({ request_id, source = "", destination = "", mbps = 0, duration_s, start, backup = false }) {
+function writeParameters({
+  request_id,
+  source = "",
+  destination = "",
+  mbps = 0,
+  duration_s,
+  start,
+  backup = false,
+  labels = {},
+  max_price_micros: maxMicros,
+}) {
   getInput("request-id").value = request_id;
   getInput("source").value = source;
   getInput("destination").value = destination;
   getInput("gbps").value = String(mbps / 1000);
   getInput("minutes").value = String(duration_s / 60);
-  getInput("start").value = start?.slice(0, 16) ?? "";
+  getInput("start").step = start && Date.parse(start) % 60_000 !== 0 ? "1" : "60";
+  getInput("start").value = start ? formatInputTime(start) : "";
+  getInput("labels").value = Object.entries(labels)
+    .map((label) => label.join(":"))
+    .join(", ");
+  getInput("max-price").value = maxMicros ? maxMicros.padStart(7, "0").replace(/(\d{6})$/, ".$1") : "";
   getInput("backup").checked = backup;
+}
+
+/**
+ * Returns "feed:r1" for "feed", "feed:r2" for "feed:r1", and so on.
+ * @param {string} requestId
+ */
+function createRevisionId(requestId) {
+  return requestId.replace(/(?::r(\d+))?$/, (_, revision = 0) => `:r${Number(revision) + 1}`);
+}
+
+/**
+ * Returns the form's values for a change or a backup of `reservation`.
+ * @param {keyof Relations} relation
+ * @param {Reservation} reservation
+ * @returns {PurchaseParameters}
+ */
+function createRelatedParameters(relation, { request_id, source, destination, mbps, start, end, labels }) {
+  const change = relation === "replaces";
+  const started = Date.parse(start) <= Date.now();
+  const startMs = started && !change ? Date.now() : Date.parse(start);
+  return {
+    request_id: change ? createRevisionId(request_id) : `${request_id}:backup`,
+    source,
+    destination,
+    mbps,
+    start: started ? undefined : start,
+    duration_s: 60 * Math.ceil((Date.parse(end) - startMs) / 60_000),
+    // A backup with the labels of `book` would count as part of that schedule.
+    labels: Object.fromEntries(Object.entries(labels).filter(([name]) => change || !name.startsWith("book."))),
+  };
+}
+
+/**
+ * @param {Quote} quote
+ * @param {string} currency
+ */
+function renderQuoteNotes({ available, alternatives, hops, replaced_credit_micros: creditMicros }, currency) {
+  return [
+    available && creditMicros && `The replaced reservation is credited ${formatMoney(creditMicros, currency)}.`,
+    available && formatRefundTerms(hops),
+    alternatives && formatAlternatives(alternatives),
+  ].flatMap((text) => (text ? [createHtml("p", { class: "muted" }, text)] : []));
 }
 
 /**
  * Returns the parameters that restrict a booking to the quoted paths and prices. A route that was not quoted as
  * available may cost nothing.
  * @param {{ quotes: Quote[], timeMs: number }} quotation
+ * @param {boolean} change a change without a start keeps the old one, from which its duration counts
  */
-function createLimits({ quotes, timeMs }) {
+function createLimits({ quotes, timeMs }, change) {
   const [primaryLimit, backupLimit] = [quotes[0], quotes[1]].map((quote) =>
     quote?.available ? { path: quote.path, max_price_micros: quote.total_micros } : { max_price_micros: "0" },
   );
-  const start = Date.now() - timeMs < QUOTED_START_VALIDITY_MS ? { start: quotes[0].start } : {};
+  const start = !change && Date.now() - timeMs < QUOTED_START_VALIDITY_MS ? { start: quotes[0].start } : {};
   return { ...start, primary_limit: primaryLimit, backup_limit: backupLimit };
 }
 
@@ -73,6 +137,7 @@ function renderRoutes(routes, statuses, currency) {
 /**
  * Enables the dialog that quotes and books.
  * @param {App} app
+ * @returns {App["openBooking"]}
  */
 export function enableBooking(app) {
   const { directory, origins } = app.context;
@@ -90,6 +155,22 @@ export function enableBooking(app) {
   let quotation;
   /** @type {Phase} */
   let phase = "editing";
+  /** @type {Relations} */
+  let relations = {};
+
+  /** @param {Relations} source */
+  function setRelations({ replaces, diverse_from }) {
+    relations = { replaces, diverse_from };
+    getElement("booking-title", HTMLElement).textContent = replaces
+      ? `Change ${replaces}`
+      : diverse_from
+        ? `Add a backup to ${diverse_from}`
+        : "Book a feed";
+    getElement("start-label", HTMLElement).textContent = `Local start (empty ${replaces ? "to keep it" : "for now"})`;
+    getInput("backup")
+      .closest("label")
+      ?.toggleAttribute("hidden", Boolean(replaces || diverse_from));
+  }
 
   /** @param {Phase} newPhase Book is offered only while editing, so no repeated click starts a new purchase. */
   function setPhase(newPhase) {
@@ -117,8 +198,14 @@ export function enableBooking(app) {
 
   function openDialog() {
     const open = app.purchases.listPurchases().find((purchase) => purchase.operation === "book");
-    if (phase === "booked" || (open && phase === "editing")) {
+    if (
+      phase === "booked" ||
+      (phase !== "sending" && (relations.replaces || relations.diverse_from)) ||
+      (open && phase === "editing")
+    ) {
       startNewPurchase();
+      setRelations(open?.parameters ?? {});
+      getInput("labels").value = "";
       output.replaceChildren();
       setPhase("editing");
       if (open) {
@@ -134,7 +221,7 @@ export function enableBooking(app) {
   }
 
   async function quoteFeed() {
-    const parameters = readParameters();
+    const parameters = readParameters(relations);
     if (app.purchases.findPurchase(parameters.request_id)) {
       throw new Error(
         `${parameters.request_id} was already sent, so a new quote cannot apply. Book shows its outcome.`,
@@ -142,16 +229,19 @@ export function enableBooking(app) {
     }
     const quotes = await callApi("quote", parameters);
     quotation = { quotes, timeMs: Date.now() };
-    output.replaceChildren(...renderRoutes(quotes, ["available", "unavailable"], directory.currency));
+    output.replaceChildren(
+      ...renderRoutes(quotes, ["available", "unavailable"], directory.currency),
+      ...renderQuoteNotes(quotes[0], directory.currency),
+    );
     setPhase("editing");
   }
 
   async function bookFeed() {
-    const parameters = readParameters();
+    const parameters = readParameters(relations);
     const origin = directory.sites.find((site) => site.id === parameters.source)?.domain ?? "";
     setPhase("sending");
     const reservations = await app.purchases
-      .sendPurchase("book", origin, parameters, quotation && createLimits(quotation))
+      .sendPurchase("book", origin, parameters, quotation && createLimits(quotation, Boolean(relations.replaces)))
       .finally(() => setPhase("editing"));
     const [primary, backup] = reservations;
     output.replaceChildren(...renderRoutes(reservations, ["confirmed", "refused"], directory.currency));
@@ -163,8 +253,16 @@ export function enableBooking(app) {
       showNote(
         `Nothing was bought${quotation ? " at the quoted path and price" : ""}. Quote again, or change a value.`,
       );
-      startNewPurchase();
+      getInput("request-id").value = createRevisionId(primary.request_id);
+      quotation = undefined;
       dialog.showModal();
+      if (primary.refusal.reason === "capacity") {
+        // The refusal is already shown, so a failure of this advice needs no message.
+        const [quote] = await callApi("quote", parameters).catch(() => []);
+        if (quote?.alternatives) {
+          showNote(formatAlternatives(quote.alternatives));
+        }
+      }
     } else if (backup?.refusal) {
       showNote(`${primary.request_id} is booked without a backup.`);
       dialog.showModal();
@@ -189,4 +287,15 @@ export function enableBooking(app) {
     event.preventDefault();
     runAction(form, output, event.submitter?.id === "book" ? bookFeed : quoteFeed);
   });
+  return (relation, reservation) => {
+    if (phase !== "sending") {
+      quotation = undefined;
+      output.replaceChildren();
+      writeParameters(createRelatedParameters(relation, reservation));
+      setRelations({ [relation]: reservation.request_id });
+      setPhase("editing");
+      showRetryNote();
+    }
+    dialog.showModal();
+  };
 }

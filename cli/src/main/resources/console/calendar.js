@@ -1,5 +1,5 @@
 import { callApi } from "./api.js";
-import { createButton, createError, createHtml, createSvg, updateChildren } from "./dom.js";
+import { createButton, createError, createHtml, createRow, createSvg, updateChildren } from "./dom.js";
 import { computeCapacityMbps, formatGbps, formatNumber, formatTime, formatWindow } from "./format.js";
 
 const HOUR_MS = 3_600_000;
@@ -12,6 +12,13 @@ const SPANS_MS = new Map([
 ]);
 /** A broker drops older load from its calendars. */
 const RETENTION_MS = 24 * HOUR_MS;
+const AXIS_DATE_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  weekday: "short",
+  day: "numeric",
+  month: "short",
+  year: "2-digit",
+});
+const AXIS_TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
 const PLOT = { left: 56, top: 26, width: 308, height: 170 };
 
 /**
@@ -52,7 +59,7 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
     return createSvg(
       "g",
       { class: "step", "shape-rendering": "crispEdges" },
-      createSvg("title", {}, `${formatTime(step.time)} UTC: ${formatGbps(step.committed_mbps)} committed`),
+      createSvg("title", {}, `${formatTime(step.time)}: ${formatGbps(step.committed_mbps)} committed`),
       createSvg("rect", { class: "held", x, width, y: totalY, height: committedY - totalY }),
       createSvg("rect", { class: "committed", x, width, y: committedY, height: bottom - committedY }),
     );
@@ -74,7 +81,7 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
   const times = ["start", "middle", "end"].map((anchor, index) => {
     const timeMs = fromMs + (index * spanMs) / 2;
     const position = { x: getX(timeMs), "text-anchor": anchor };
-    const [date, time] = formatTime(timeMs).split(" ");
+    const [date, time] = [AXIS_DATE_FORMAT.format(timeMs), AXIS_TIME_FORMAT.format(timeMs)];
     return createSvg(
       "g",
       {},
@@ -82,6 +89,14 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
       createSvg("text", { ...position, y: bottom + 29 }, date),
     );
   });
+  const nowX = Math.round(getX(Date.now()));
+  const nowMarker =
+    fromMs <= Date.now() && Date.now() < fromMs + spanMs
+      ? [
+          createSvg("path", { class: "now", d: `M${nowX} ${PLOT.top - 4}V${bottom}` }),
+          createSvg("text", { x: nowX, y: PLOT.top - 6, "text-anchor": "middle" }, "now"),
+        ]
+      : [];
   const unit = createSvg("text", { x: PLOT.left - 6, y: 10, "text-anchor": "end" }, "Gbps");
   return createSvg(
     "svg",
@@ -91,8 +106,19 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
     ...bars,
     ...maintenanceAreas,
     capacityLine,
+    ...nowMarker,
     ...times,
   );
+}
+
+/**
+ * Returns a line for each change of the committed load.
+ * @param {CalendarStep[]} steps
+ */
+function renderValues(steps) {
+  return steps
+    .filter((step, index) => step.committed_mbps !== steps[index - 1]?.committed_mbps)
+    .map((step) => createRow(createHtml("span", {}, formatTime(step.time)), formatGbps(step.committed_mbps)));
 }
 
 /**
@@ -102,6 +128,7 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
  */
 export function createCalendar(owner, linkId) {
   const chart = createHtml("div");
+  const values = createHtml("div");
   const controls = createHtml("div", { class: "row" });
   let fromMs = Math.floor(Date.now() / HOUR_MS) * HOUR_MS;
   let spanMs = 24 * HOUR_MS;
@@ -112,19 +139,27 @@ export function createCalendar(owner, linkId) {
   async function loadChart() {
     if (capacityMbps === undefined) {
       chart.replaceChildren(createHtml("p", { class: "warning" }, "The calendar is unknown."));
+      values.replaceChildren();
       return;
     }
     const [requestedFromMs, requestedSpanMs, requestedCapacityMbps] = [fromMs, spanMs, capacityMbps];
     runningCount++;
-    const content = await callApi("calendar", {
+    const [content, ...valueRows] = await callApi("calendar", {
       owner,
       link: linkId,
       from: new Date(fromMs),
       to: new Date(fromMs + spanMs),
-    }).then((calendar) => drawChart(calendar, requestedFromMs, requestedSpanMs, requestedCapacityMbps), createError);
+    }).then(
+      (calendar) => [
+        drawChart(calendar, requestedFromMs, requestedSpanMs, requestedCapacityMbps),
+        ...renderValues(calendar.steps),
+      ],
+      (failure) => [createError(failure)],
+    );
     runningCount--;
     if (requestedFromMs === fromMs && requestedSpanMs === spanMs) {
       updateChildren(chart, [content]);
+      updateChildren(values, valueRows);
     }
   }
 
@@ -154,9 +189,10 @@ export function createCalendar(owner, linkId) {
   );
   return {
     elements: [
-      createHtml("h3", {}, "Calendar (UTC)"),
+      createHtml("h3", {}, "Calendar (local time)"),
       controls,
       chart,
+      createHtml("details", {}, createHtml("summary", {}, "Values"), values),
       createHtml(
         "small",
         { class: "muted" },

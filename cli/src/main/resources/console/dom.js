@@ -51,7 +51,8 @@ export function getElement(id, type) {
 }
 
 /**
- * Replaces the children of `parent` only if they differ, so that a poll does not disturb focus or selection.
+ * Replaces the children of `parent` only if they differ, so that a poll does not disturb a selection. The focus
+ * stays on its button, or else at its index, so that Tab can leave a list that changes every second.
  * @param {Element} parent
  * @param {Element[]} children
  */
@@ -60,7 +61,14 @@ export function updateChildren(parent, children) {
     parent.children.length !== children.length ||
     children.some((child, index) => !child.isEqualNode(parent.children[index]))
   ) {
+    const focusedIndex = [...parent.querySelectorAll("button")].findIndex((button) => button.matches(":focus"));
+    const focusedText = document.activeElement?.textContent;
     parent.replaceChildren(...children);
+    if (focusedIndex >= 0) {
+      const buttons = [...parent.querySelectorAll("button")];
+      const sameButton = buttons.find((button) => button.textContent === focusedText);
+      (sameButton ?? buttons[focusedIndex] ?? buttons.at(-1))?.focus({ preventScroll: true });
+    }
   }
 }
 

@@ -1,5 +1,14 @@
 const NUMBER_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 3 });
 const MONEY_FORMAT = new Intl.NumberFormat("en", { minimumFractionDigits: 2, maximumFractionDigits: 6 });
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  weekday: "short",
+  day: "numeric",
+  month: "short",
+  year: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  timeZoneName: "short",
+});
 /** The upper bounds of the utilization classes load-0 to load-4. */
 const LOAD_CLASS_BOUNDS = [0.25, 0.5, 0.75, 0.9, Number.POSITIVE_INFINITY];
 
@@ -23,17 +32,61 @@ export function formatMoney(micros, currency) {
 }
 
 /**
- * Returns "YYYY-MM-DD HH:MM" in UTC.
+ * Returns a local time such as "Sat, 6 Mar 2027, 19:45 CET".
  * @param {string | number} time
  */
 export function formatTime(time) {
-  return new Date(time).toISOString().slice(0, 16).replace("T", " ");
+  return TIME_FORMAT.format(new Date(time));
 }
 
 /** @param {{ start: string, end: string }} interval */
-export function formatInterval(interval) {
-  const [start, end] = [formatTime(interval.start), formatTime(interval.end)];
-  return `${start} – ${end.replace(start.slice(0, 11), "")} UTC`;
+export function formatInterval({ start, end }) {
+  return TIME_FORMAT.formatRange(new Date(start), new Date(end));
+}
+
+/**
+ * Returns the local time as the value of a `datetime-local` field. It has seconds only if they are not zero.
+ * @param {string} time
+ */
+export function formatInputTime(time) {
+  const date = new Date(time);
+  return new Date(date.getTime() - 60_000 * date.getTimezoneOffset()).toISOString().slice(0, 19).replace(/:00$/, "");
+}
+
+/** @param {Alternatives} alternatives */
+export function formatAlternatives({ max_mbps, earlier_start, later_start }) {
+  const options = [
+    max_mbps > 0 && `${formatGbps(max_mbps)} at the same time`,
+    ...[earlier_start, later_start].map((start) => start && `a start on ${formatTime(start)}`),
+  ].filter(Boolean);
+  return options.length > 0
+    ? `This would fit: ${options.join(", or ")}.`
+    : "No lower bandwidth or other start was found.";
+}
+
+/** @param {Hop[]} hops those of a quote */
+export function formatRefundTerms(hops) {
+  const getTerms = (/** @type {Hop} */ hop) =>
+    (hop.refund_tiers ?? [])
+      .map(
+        (tier) =>
+          `${tier.refund_percent}%${tier.min_notice_s ? ` with ${formatNumber(tier.min_notice_s / 3600)} h notice` : ""}`,
+      )
+      .join(" or ");
+  const entries = [...new Set(hops.map(getTerms))].map(
+    (terms) =>
+      `${terms} (${hops
+        .filter((hop) => getTerms(hop) === terms)
+        .map((hop) => hop.domain)
+        .join(", ")})`,
+  );
+  return `Refund of unused time, without setup fees: ${entries.join("; ")}`;
+}
+
+/** @param {Disruption} disruption */
+export function formatDisruption({ type, domain, link, reason, start, end }) {
+  const time = end ? formatInterval({ start, end }) : formatTime(start);
+  return [`${type} in ${domain}`, link && ` on ${link}`, `, ${time}`, reason && `: ${reason}`].join("");
 }
 
 /** @param {Refusal} refusal */

@@ -17,3 +17,30 @@ export function parseDurationS(minutesText) {
   }
   return 60 * minutes;
 }
+
+/**
+ * @param {string} text
+ * @returns {Micros | undefined} undefined for an empty field
+ */
+export function parseMicros(text) {
+  const match = /^(\d{1,12})(?:\.(\d{1,6}))?$/.exec(text.trim());
+  if (!match && text.trim() !== "") {
+    throw new Error(`The price limit must be an amount such as 250 or 99.50, but is "${text}".`);
+  }
+  return match ? String(BigInt(match[1] + (match[2] ?? "").padEnd(6, "0"))) : undefined;
+}
+
+/** @param {string} text such as "match:m03, cost_centre:sport" */
+export function parseLabels(text) {
+  const entries = text
+    .split(/,(?=[^,]*:)/)
+    .filter((label) => label.trim() !== "")
+    .map((label) => {
+      const match = /^([^:]+):(.+)$/.exec(label.trim());
+      if (!match) {
+        throw new Error(`A label must be NAME:VALUE, as in match:m03, but is "${label.trim()}".`);
+      }
+      return [match[1].trim(), match[2].trim()];
+    });
+  return Object.fromEntries(entries);
+}

@@ -51,6 +51,7 @@ async function runConsole() {
     showDomain: (domainId) => showPanel(createDomainPanel(app, domainId)),
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
     showReservation: (origin, requestId, notice) => showPanel(createReservationPanel(app, origin, requestId, notice)),
+    openBooking: (relation, reservation) => openBooking?.(relation, reservation),
     highlight: (highlight) => map.setHighlight(highlight),
     refreshList: () => list?.refresh(),
   };
@@ -60,9 +61,7 @@ async function runConsole() {
   const map = new FederationMap(app);
   const list = context.customer ? new ReservationList(app) : undefined;
   const updateTiles = createTiles(context);
-  if (!context.read_only) {
-    enableBooking(app);
-  }
+  const openBooking = context.read_only ? undefined : enableBooking(app);
   app.showSummary();
 
   // The server polls the brokers only when asked, so a hidden page puts no load on them.

@@ -15,6 +15,7 @@ function describePage(page, staleOrigins) {
       ? `No reservations${complete ? "" : " known"}`
       : `${range} of ${formatNumber(page.match_count)}`,
     page.loading_origin_count > 0 && `loading ${page.loading_origin_count} origins`,
+    page.lagging && "many changes: some appear within a minute",
     staleOrigins.length > 0 && `stale: no answer from ${formatDomains(staleOrigins)}`,
   ]
     .filter(Boolean)
@@ -26,6 +27,8 @@ export class ReservationList {
   #app;
   #search = getElement("search", HTMLInputElement);
   #status = getElement("status-filter", HTMLSelectElement);
+  #day = getElement("day-filter", HTMLInputElement);
+  #order = getElement("order", HTMLSelectElement);
   #previous = getElement("previous-page", HTMLButtonElement);
   #next = getElement("next-page", HTMLButtonElement);
   #pageIndex = 0;
@@ -39,7 +42,9 @@ export class ReservationList {
     this.#app = app;
     getElement("list-card", HTMLElement).hidden = false;
     this.#search.addEventListener("input", () => this.#showPage(0));
-    this.#status.addEventListener("change", () => this.#showPage(0));
+    for (const filter of [this.#status, this.#day, this.#order]) {
+      filter.addEventListener("change", () => this.#showPage(0));
+    }
     this.#previous.addEventListener("click", () => this.#showPage(Math.max(0, this.#pageIndex - 1)));
     this.#next.addEventListener("click", () => this.#showPage(this.#pageIndex + 1));
   }
@@ -63,6 +68,11 @@ export class ReservationList {
       const page = await callApi("search", {
         text: this.#search.value,
         status: this.#status.value,
+        ...(this.#day.value && {
+          from: new Date(`${this.#day.value}T00:00`),
+          to: new Date(`${this.#day.value}T24:00`),
+        }),
+        sort_by_start: this.#order.value === "start",
         page: this.#pageIndex,
       });
       if (callNumber === this.#latestCallNumber) {

@@ -9,7 +9,7 @@ import {
   createRow,
   updateChildren,
 } from "./dom.js";
-import { formatGbps, formatInterval, formatMoney, formatRefusal, formatTime } from "./format.js";
+import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusal, formatTime } from "./format.js";
 import { createActions, listDependentIds } from "./reservation-actions.js";
 
 /**
@@ -57,11 +57,13 @@ function renderReservation(app, origin, reservation) {
     id && createButton(id, () => app.showReservation(origin, id));
   const createReferences = (/** @type {string[]} */ ids = []) =>
     ids.length > 0 ? createHtml("div", { class: "references" }, ...ids.map((id) => createReference(id) ?? "")) : "";
-  const dependentIds = reservation.state?.startsWith("releas") ? listDependentIds(reservation) : [];
+  const dependentIds =
+    reservation.state?.startsWith("releas") && !reservation.replaced_by ? listDependentIds(reservation) : [];
   return [
     ...(dependentIds.length > 0
       ? [createHtml("p", { class: "warning" }, `Still booked and charged: ${dependentIds.join(", ")}`)]
       : []),
+    ...reservation.disruptions.map((disruption) => createError(formatDisruption(disruption))),
     createFields({
       Status: createBadge(reservation.state ?? reservation.outcome),
       Feed: `${reservation.source} → ${reservation.destination}`,
@@ -69,9 +71,15 @@ function renderReservation(app, origin, reservation) {
       Time: formatInterval(reservation),
       Extends: createReference(reservation.extends),
       "Backup of": createReference(reservation.diverse_from),
+      Replaces: createReference(reservation.replaces),
+      "Replaced by": createReference(reservation.replaced_by),
+      "Not moved along": createReferences(reservation.left_behind),
+      Labels: Object.entries(reservation.labels)
+        .map((label) => label.join(":"))
+        .join(", "),
       Extensions: createReferences(reservation.extensions),
       Backups: createReferences(reservation.backups),
-      Released: reservation.released_at && `${formatTime(reservation.released_at)} UTC`,
+      Released: reservation.released_at && formatTime(reservation.released_at),
       Refusal:
         refusal && !hops.some((hop) => hop.decision === "refuse") ? createError(formatRefusal(refusal)) : undefined,
       Price: reservation.outcome === "confirmed" ? formatMoney(reservation.total_micros, currency) : undefined,

@@ -60,7 +60,7 @@ function createOperatorTiles(overview, domainCount, samples) {
       "rate",
       "Setups per second",
       formatSum(Math.round(overview.setups_per_second), unknownRates),
-      formatNote("at the origins that you operate", unknownRates),
+      formatNote(`${formatNumber(Math.round(overview.refusals_per_second))} of them refused`, unknownRates),
       samples.map((sample) => sample.rate),
     ),
     createTile(

@@ -47,6 +47,7 @@ interface Overview {
   unknown_load_domains: string[];
   unknown_rate_domains: string[];
   setups_per_second: number;
+  refusals_per_second: number;
   median_ms?: number;
   p99_ms?: number;
 }
@@ -70,6 +71,24 @@ interface Hop {
   domain: string;
   decision: string;
   charge_micros?: Micros;
+  refund_tiers?: { min_notice_s: number; refund_percent: number }[];
+}
+interface Alternatives {
+  max_mbps: number;
+  earlier_start?: string;
+  later_start?: string;
+}
+interface Disruption {
+  type: string;
+  domain: string;
+  link?: string;
+  reason?: string;
+  start: string;
+  end?: string;
+}
+interface Relations {
+  replaces?: string;
+  diverse_from?: string;
 }
 interface Route {
   path: string[];
@@ -80,6 +99,8 @@ interface Route {
 }
 interface Quote extends Route {
   available: boolean;
+  alternatives?: Alternatives;
+  replaced_credit_micros?: Micros;
   start: string;
 }
 interface Feed {
@@ -90,7 +111,7 @@ interface Feed {
   start: string;
   end: string;
 }
-interface Reservation extends Feed, Route {
+interface Reservation extends Feed, Route, Relations {
   reservation_id: string;
   outcome: string;
   state?: string;
@@ -98,7 +119,10 @@ interface Reservation extends Feed, Route {
   earlier_refusals: Refusal[];
   released_at?: string;
   extends?: string;
-  diverse_from?: string;
+  replaced_by?: string;
+  left_behind: string[];
+  labels: Record<string, string>;
+  disruptions: Disruption[];
   extensions?: string[];
   backups?: string[];
 }
@@ -115,6 +139,7 @@ interface ReservationPage {
   total_count: number;
   loading_origin_count: number;
   failed_origins: string[];
+  lagging: boolean;
 }
 interface ApiResults {
   session: { token: string };
@@ -126,12 +151,14 @@ interface ApiResults {
   quote: Quote[];
   book: Reservation[];
   extend: Reservation;
+  extension_quote: Quote;
+  refund: { credit_micros: Micros };
   extension_id: string;
   release: Reservation;
 }
 
 /** What the user entered for a booking or an extension. */
-interface PurchaseParameters {
+interface PurchaseParameters extends Relations {
   request_id: string;
   duration_s: number;
   source?: string;
@@ -139,6 +166,8 @@ interface PurchaseParameters {
   mbps?: number;
   start?: string;
   backup?: boolean;
+  labels?: Record<string, string>;
+  max_price_micros?: Micros;
   extends?: string;
 }
 interface Purchase {
@@ -170,6 +199,7 @@ interface App {
   showDomain(domainId: string): void;
   showLink(linkId: string): void;
   showReservation(origin: string, requestId: string, notice?: string): void;
+  openBooking(relation: keyof Relations, reservation: Reservation): void;
   highlight(highlight?: MapHighlight): void;
   refreshList(): void;
 }

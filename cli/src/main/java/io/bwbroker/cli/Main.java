@@ -1,6 +1,7 @@
 package io.bwbroker.cli;
 
 import io.bwbroker.cli.booking.DirectoryCommand;
+import io.bwbroker.cli.booking.EventsCommand;
 import io.bwbroker.cli.booking.ExtendCommand;
 import io.bwbroker.cli.booking.GetCommand;
 import io.bwbroker.cli.booking.ListCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
             ExtendCommand.class,
             ReleaseCommand.class,
             ListCommand.class,
+            EventsCommand.class,
             DirectoryCommand.class,
             BookCommand.class,
             StatementCommand.class,

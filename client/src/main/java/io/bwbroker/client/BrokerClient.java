@@ -108,6 +108,10 @@ public final class BrokerClient implements AutoCloseable {
                 .flatMap(page -> page.reservations().stream());
     }
 
+    public EventFeed<Event> getEvents() {
+        return new EventFeed<>(transport, "/v1/events", Event.class);
+    }
+
     public Directory getDirectory() {
         return send(Call.get("/v1/directory"), Directory.class);
     }

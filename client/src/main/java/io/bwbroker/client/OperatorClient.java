@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,16 @@ public final class OperatorClient implements AutoCloseable {
         byte[] response =
                 transport.requireSuccess(transport.send(new Call(method, path, body, !method.equals("POST"))));
         return response.length == 0 ? Json.MAPPER.missingNode() : Json.read(response, JsonNode.class);
+    }
+
+    /** Ends a reservation that crosses this domain, and returns once every domain has. It can be repeated. */
+    public void terminateReservation(String reservationId, String reason) {
+        transport.requireSuccess(transport.send(new Call(
+                "POST", "/v1/domain/terminations", Map.of("reservation_id", reservationId, "reason", reason), true)));
+    }
+
+    public EventFeed<AllocationEvent> getEvents() {
+        return new EventFeed<>(transport, "/v1/domain/events", AllocationEvent.class);
     }
 
     public Directory getDirectory() {

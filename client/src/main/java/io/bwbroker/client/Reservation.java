@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The origin's record of one request.
  *
  * @param reservationId {@code ORIGIN/CUSTOMER/REQUEST_ID}
- * @param state "scheduled", "active", "ended", "releasing" or "released"; null unless
+ * @param state "scheduled", "active", "impaired", "ended", "releasing" or "released"; null unless
  *     confirmed
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param earlierRefusals the refusals that the origin routed around
@@ -49,7 +49,17 @@ public record Reservation(
         @Nullable String replacedBy,
         List<String> leftBehind,
         @Nullable String groupId,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
+        List<Disruption> disruptions) {
+
+    /** {@code type} is {@code outage}, which has {@code link} and {@code end}, or {@code termination}, which has {@code reason}. */
+    public record Disruption(
+            String type,
+            String domain,
+            @Nullable String link,
+            @Nullable String reason,
+            Instant start,
+            @Nullable Instant end) {}
 
     public enum Outcome {
         @JsonProperty("pending")

@@ -16,7 +16,10 @@ public final class ListCommand extends CustomerCommand {
     @Option(names = "--outcome", paramLabel = "OUTCOME", description = "pending, confirmed or refused.")
     private @Nullable String outcome;
 
-    @Option(names = "--state", paramLabel = "STATE", description = "scheduled, active, ended, releasing or released.")
+    @Option(
+            names = "--state",
+            paramLabel = "STATE",
+            description = "scheduled, active, impaired, ended, releasing or released.")
     private @Nullable String state;
 
     @Option(names = "--source", paramLabel = "SITE", description = "Only feeds from this site.")

@@ -72,6 +72,7 @@ public final class ReservationPrinter {
         printList("extensions", reservation.extensions());
         printList("backups", reservation.backups());
         printField("released", reservation.releasedAt());
+        reservation.disruptions().forEach(disruption -> printField(disruption.type(), describeDisruption(disruption)));
         reservation.earlierRefusals().forEach(refusal -> printField("rerouted", describeRefusal(refusal)));
         printRoute(reservation.path(), reservation.refusal());
         printHops(
@@ -140,6 +141,12 @@ public final class ReservationPrinter {
                     totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
         });
         table.print(output, "");
+    }
+
+    private static String describeDisruption(Reservation.Disruption disruption) {
+        return "in " + disruption.domain() + (disruption.link() == null ? "" : " on link " + disruption.link())
+                + " from " + disruption.start() + (disruption.end() == null ? "" : " to " + disruption.end())
+                + (disruption.reason() == null ? "" : ": " + disruption.reason());
     }
 
     private static String describeAlternatives(Quote.Alternatives alternatives) {

@@ -133,14 +133,17 @@ final class Carrier {
 
     /** Prints the listing at {@code path} with one column for each of {@code fields}. */
     void printListing(String path, String... fields) {
+        printTable(new PrintWriter(System.out, true, System.out.charset()), list(path), fields);
+    }
+
+    static void printTable(PrintWriter output, Iterable<JsonNode> lines, String... fields) {
         TextTable table = new TextTable(fields);
-        for (JsonNode line : list(path)) {
+        for (JsonNode line : lines) {
             table.addRow(Arrays.stream(fields)
                     .map(line::path)
                     .map(value -> value.isContainerNode() ? value.toString() : value.asText(""))
                     .toArray());
         }
-        PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
         table.print(output, "");
     }
 

@@ -1,7 +1,11 @@
 package io.bwbroker.cli.carrier;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DocumentFile;
 import io.bwbroker.cli.support.nodes.LocalCluster;
+import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OutcomeUnknownException;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.node.json.ProtoJson;
 import io.bwbroker.proto.DomainDescriptor;
@@ -20,6 +24,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             TermsCommand.class,
             MaintenanceCommand.class,
+            OutageCommand.class,
             CarrierStatementCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
@@ -95,6 +100,65 @@ public final class CarrierCommand {
             @Mixin Capacity capacity) {
         carrier.call("PUT", "sites", id, Map.of("capacity_mbps", capacity.mbps));
         System.out.println("Added site " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(name = "remove-link", description = "Removes a link on which nothing is booked.")
+    void removeLink(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The link.") String id) {
+        carrier.call("DELETE", "links", id, null);
+        System.out.println("Removed link " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(name = "remove-site", description = "Removes a site at which nothing is booked.")
+    void removeSite(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The site.") String id) {
+        carrier.call("DELETE", "sites", id, null);
+        System.out.println("Removed site " + id + ". " + DESCRIPTOR_REMINDER);
+    }
+
+    @Command(
+            name = "remove-carrier",
+            description = "Removes another carrier's descriptor, unless reservations cross its border.")
+    void removeCarrier(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The carrier.") String id) {
+        carrier.call("DELETE", "descriptors", id, null);
+        System.out.println("Removed carrier " + id + ".");
+    }
+
+    @Command(
+            name = "terminate",
+            description = "Ends a reservation in every domain, and credits the rest. It can be repeated.")
+    void terminateReservation(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "RESERVATION_ID", description = "ORIGIN/CUSTOMER/REQUEST_ID.") String id,
+            @Option(
+                            names = "--reason",
+                            required = true,
+                            paramLabel = "TEXT",
+                            description = "Recorded, and shown to the customer.")
+                    String reason) {
+        try (OperatorClient operator = carrier.openOperator()) {
+            operator.terminateReservation(id, reason);
+        } catch (OutcomeUnknownException failure) {
+            throw new CommandException(
+                    "not every domain has ended the reservation yet; repeat this command. Cause: "
+                            + failure.getMessage(),
+                    failure);
+        }
+        System.out.println("Terminated " + id + " in every domain.");
+    }
+
+    @Command(
+            name = "write-off",
+            description = "Frees the holds and allocations of a neighbour that will not return. It cannot be undone.")
+    void writeOffNeighbour(
+            @Mixin Carrier carrier,
+            @Parameters(paramLabel = "NEIGHBOUR", description = "A carrier that is not connected.") String neighbour,
+            @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Recorded.")
+                    String reason) {
+        JsonNode result = carrier.call("POST", "write-offs", Map.of("neighbour", neighbour, "reason", reason));
+        System.out.printf(
+                "Wrote off %s: holds %d, allocations %d.%n",
+                neighbour,
+                result.path("hold_count").asLong(),
+                result.path("allocation_count").asLong());
     }
 
     @Command(

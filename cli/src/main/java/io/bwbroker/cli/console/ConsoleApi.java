@@ -5,6 +5,7 @@ import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +56,10 @@ final class ConsoleApi {
             case "search" -> searchReservations(parameters);
             case "get" -> readWithTimeout(() -> getReservation(parameters));
             case "extension_id" -> purchases.findExtensionId(parameters);
+            case "refund" ->
+                readWithTimeout(() ->
+                        viewer.requireOrigin(parameters.getText("origin")).getRefund(parameters.getText("request_id")));
+            case "extension_quote" -> purchases.quoteExtension(parameters);
             case "quote" -> purchases.quoteFeed(parameters);
             case "book" -> purchases.bookFeed(parameters);
             case "extend" -> purchases.extendReservation(parameters);
@@ -78,7 +83,13 @@ final class ConsoleApi {
     private ReservationIndex.Page searchReservations(Parameters parameters) {
         viewer.requireCustomer();
         return index.searchReservations(
-                parameters.getText("text"), parameters.getText("status"), parameters.getCount("page"));
+                new ReservationIndex.Search(
+                        parameters.getText("text"),
+                        parameters.getText("status"),
+                        parameters.hasField("from") ? parameters.getTime("from") : Instant.MIN,
+                        parameters.hasField("to") ? parameters.getTime("to") : Instant.MAX,
+                        parameters.getFlag("sort_by_start")),
+                parameters.getCount("page"));
     }
 
     private Reservation getReservation(Parameters parameters) {

@@ -21,6 +21,7 @@ record Overview(
         List<String> unknownLoadDomains,
         List<String> unknownRateDomains,
         double setupsPerSecond,
+        double refusalsPerSecond,
         @Nullable Double medianMs,
         @Nullable Double p99Ms) {
 
@@ -49,6 +50,7 @@ record Overview(
                 unknownLoadDomains,
                 unknownRateDomains,
                 rates.getTotal(),
+                rates.refusals(),
                 rates.estimateQuantileMs(0.5),
                 rates.estimateQuantileMs(0.99));
     }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The JSON body of a call from the page. A missing or mistyped field ends the call with status 400. */
 record Parameters(JsonNode body) {
@@ -36,6 +38,14 @@ record Parameters(JsonNode body) {
             throw new HttpException(400, field + " must be an array of strings");
         }
         return array.valueStream().map(JsonNode::asText).toList();
+    }
+
+    /** An absent {@code field} gives an empty map. */
+    Map<String, String> getTextsByName(String field) {
+        Parameters object = getObject(field);
+        return object.body()
+                .propertyStream()
+                .collect(Collectors.toMap(Map.Entry::getKey, property -> object.getText(property.getKey())));
     }
 
     /** An absent {@code field} gives an object without fields. */

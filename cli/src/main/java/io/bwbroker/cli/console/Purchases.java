@@ -11,6 +11,7 @@ import io.bwbroker.client.ReservationRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that quote and buy. The page sets {@code retry} when it repeats a purchase. Without it the request ID must
@@ -24,8 +25,8 @@ record Purchases(Viewer viewer, ReservationIndex index) {
     List<Quote> quoteFeed(Parameters parameters) {
         BrokerClient origin = viewer.requireOrigin(findOrigin(parameters));
         boolean backup = parameters.getFlag("backup");
-        Quote primary =
-                origin.quote(createRequest(parameters).protectable(backup).build());
+        Quote primary = origin.quote(
+                createRequest(parameters).protectable(backup).build().withAlternatives());
         List<Quote> quotes = new ArrayList<>(List.of(primary));
         if (backup && primary.available()) {
             quotes.add(origin.quote(createRequest(parameters)
@@ -55,6 +56,8 @@ record Purchases(Viewer viewer, ReservationIndex index) {
                 ReservationRequest.between(primary.source(), primary.destination(), primary.mbps())
                         .start(primary.start())
                         .end(primary.end())
+                        .labels(primary.labels())
+                        .maxPriceMicros(findMaxPrice(parameters))
                         .diverseFrom(requestId),
                 parameters.getObject("backup_limit"));
         try {
@@ -68,8 +71,11 @@ record Purchases(Viewer viewer, ReservationIndex index) {
         BrokerClient origin = viewer.requireWritableOrigin(parameters.getText("origin"));
         String requestId = parameters.getText("request_id");
         checkUnused(origin, parameters, List.of(requestId));
-        return index.updateReservation(origin.extend(
-                requestId, parameters.getText("extends"), Duration.ofSeconds(parameters.getCount("duration_s"))));
+        return index.updateReservation(origin.reserve(requestId, createExtension(parameters)));
+    }
+
+    Quote quoteExtension(Parameters parameters) {
+        return viewer.requireOrigin(parameters.getText("origin")).quote(createExtension(parameters));
     }
 
     /** Returns the first unused one of "match:x1", "match:x2" and so on, for "match" and for its extensions. */
@@ -104,8 +110,21 @@ record Purchases(Viewer viewer, ReservationIndex index) {
 
     /** {@code limit} has the path and the price that the page showed, or is empty if it showed no quote. */
     private static ReservationRequest applyLimit(ReservationRequest.Builder request, Parameters limit) {
+        if (limit.hasField("max_price_micros")) {
+            request.maxPriceMicros(findMaxPrice(limit));
+        }
         return request.path(limit.hasField("path") ? limit.getTexts("path") : null)
-                .maxPriceMicros(limit.hasField("max_price_micros") ? limit.getMicros("max_price_micros") : null)
+                .build();
+    }
+
+    private static @Nullable Long findMaxPrice(Parameters parameters) {
+        return parameters.hasField("max_price_micros") ? parameters.getMicros("max_price_micros") : null;
+    }
+
+    private static ReservationRequest createExtension(Parameters parameters) {
+        return ReservationRequest.extending(parameters.getText("extends"))
+                .duration(Duration.ofSeconds(parameters.getCount("duration_s")))
+                .maxPriceMicros(findMaxPrice(parameters))
                 .build();
     }
 
@@ -113,6 +132,10 @@ record Purchases(Viewer viewer, ReservationIndex index) {
         return ReservationRequest.between(
                         parameters.getText("source"), parameters.getText("destination"), parameters.getCount("mbps"))
                 .start(parameters.hasField("start") ? parameters.getTime("start") : null)
-                .duration(Duration.ofSeconds(parameters.getCount("duration_s")));
+                .duration(Duration.ofSeconds(parameters.getCount("duration_s")))
+                .replaces(parameters.hasField("replaces") ? parameters.getText("replaces") : null)
+                .diverseFrom(parameters.hasField("diverse_from") ? parameters.getText("diverse_from") : null)
+                .labels(parameters.getTextsByName("labels"))
+                .maxPriceMicros(findMaxPrice(parameters));
     }
 }

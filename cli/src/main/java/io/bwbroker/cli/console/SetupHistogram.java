@@ -7,12 +7,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Cumulative counts of setups, or rates, by the upper bound of their duration in seconds. */
-record SetupHistogram(NavigableMap<Double, Double> valuesByBound) {
-    static final SetupHistogram EMPTY = new SetupHistogram(new TreeMap<>());
+record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusals) {
+    static final SetupHistogram EMPTY = new SetupHistogram(new TreeMap<>(), 0);
 
     private static final Pattern BUCKET_LINE = Pattern.compile(
             "^bwbroker_setup_duration_seconds_bucket\\{.*le=\"(\\+Inf|\\d+(?:\\.\\d+)?(?:E-?\\d+)?)\".*} (\\d+(?:\\.\\d+)?)$",
             Pattern.MULTILINE);
+
+    private static final Pattern REFUSAL_LINE =
+            Pattern.compile("^bwbroker_setups_total\\{.*outcome=\"refused\".*} (\\d+(?:\\.\\d+)?)$", Pattern.MULTILINE);
 
     static SetupHistogram parse(String prometheusText) {
         NavigableMap<Double, Double> counts = new TreeMap<>();
@@ -23,7 +26,13 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound) {
                         Double.valueOf(line.group(1).replace("+Inf", "Infinity")),
                         Double.valueOf(line.group(2)),
                         Double::sum));
-        return new SetupHistogram(counts);
+        return new SetupHistogram(
+                counts,
+                REFUSAL_LINE
+                        .matcher(prometheusText)
+                        .results()
+                        .mapToDouble(line -> Double.parseDouble(line.group(1)))
+                        .sum());
     }
 
     /** Returns the setups per second since {@code earlier}. A counter that has fallen means a restart, and gives none. */
@@ -33,13 +42,13 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound) {
         }
         NavigableMap<Double, Double> rates = new TreeMap<>(valuesByBound);
         rates.replaceAll((bound, count) -> (count - earlier.valuesByBound.getOrDefault(bound, 0.0)) / elapsedSeconds);
-        return new SetupHistogram(rates);
+        return new SetupHistogram(rates, Math.max(0, refusals - earlier.refusals) / elapsedSeconds);
     }
 
     SetupHistogram add(SetupHistogram other) {
         NavigableMap<Double, Double> sums = new TreeMap<>(valuesByBound);
         other.valuesByBound.forEach((bound, value) -> sums.merge(bound, value, Double::sum));
-        return new SetupHistogram(sums);
+        return new SetupHistogram(sums, refusals + other.refusals);
     }
 
     double getTotal() {

@@ -51,6 +51,7 @@ class ConsoleAccuracyIT {
               - {id: quoted, domain: t, CAPACITY}
               - {id: repriced, domain: t, CAPACITY}
               - {id: extended, domain: t, CAPACITY}
+              - {id: changed, domain: t, capacity_mbps: 16000}
               - {id: typed, domain: t, CAPACITY}
               - {id: local, domain: a, CAPACITY}
             """.replace("CAPACITY", "capacity_mbps: 1000000");
@@ -191,6 +192,41 @@ class ConsoleAccuracyIT {
         browser.click("#release");
         assertThat(browser.acceptDialog()).contains("stay booked and charged: match:x1, match:x2");
         browser.awaitText("#details", "Still booked and charged: match:x1, match:x2.*released");
+    }
+
+    @Test
+    void changesAndProtectsAFeedAndSaysWhatWouldFit() throws Exception {
+        Instant start = Instant.now().plus(Duration.ofDays(3));
+        Reservation original = reserve("cup", "changed", 6000, start);
+        openReservation("cup");
+        browser.awaitText("#extension-price", "Extension: [37].00 EUR");
+        browser.awaitText("#refund", "Refund now: 0.00 EUR");
+        browser.click("#change");
+        browser.typeText("#gbps", "20");
+        browser.click("#book");
+        browser.awaitText("#booking-result", "refused capacity.*would fit: 16 Gbps");
+        browser.typeText("#gbps", "8");
+        browser.typeText("#labels", "match:cup");
+        browser.click("#quote");
+        browser.awaitText("#booking-result", "is credited [37].00 EUR.*Refund of unused time.*100%");
+        browser.click("#book");
+        browser.awaitText("#details", "^cup:r2.*8 Gbps.*Replaces.cup.*match:cup");
+        browser.click("#add-backup");
+        browser.typeText("#max-price", "2.99");
+        browser.click("#book");
+        browser.awaitText("#booking-result", "refused price");
+        browser.typeText("#max-price", "7");
+        browser.click("#book");
+        browser.awaitText("#details", "scheduled.*Backup of.cup:r2");
+
+        assertThat(listReservations("changed"))
+                .filteredOn(Reservation::isBooked)
+                .hasSize(2)
+                .allMatch(feed -> feed.mbps() == 8000
+                        && feed.start().equals(original.start())
+                        && feed.end().equals(original.end()));
+        browser.typeText("#search", "match:cup");
+        browser.awaitCount("#list tr", 3);
     }
 
     @Test

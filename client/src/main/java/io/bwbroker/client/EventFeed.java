@@ -1,0 +1,77 @@
+package io.bwbroker.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.client.Transport.Call;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The events of one customer or operator in one domain, in order. After a restore, some may repeat. Thread-safe. */
+public final class EventFeed<T> {
+    /** Below the time after which a silent node counts as failed, so a long poll still detects a paused one. */
+    private static final int WAIT_S = 1;
+
+    /** {@code next} is the {@code afterSeq} of the following call. */
+    public record Page<T>(List<T> events, long next) {}
+
+    private final Transport transport;
+    private final String path;
+    private final Class<T> eventType;
+
+    EventFeed(Transport transport, String path, Class<T> eventType) {
+        this.transport = transport;
+        this.path = path;
+        this.eventType = eventType;
+    }
+
+    /** Returns up to 1,000 events after {@code afterSeq}, which is 0 for the first, without waiting. */
+    public Page<T> getPage(long afterSeq) {
+        return fetchPage(afterSeq, 0);
+    }
+
+    /**
+     * Passes each non-empty page after {@code afterSeq} to {@code consumer} as soon as it exists, until the thread is
+     * interrupted. Whenever the domain has not answered for the client's timeout, it calls {@code onTimeout} and continues.
+     */
+    public void follow(long afterSeq, Consumer<Page<T>> consumer, Consumer<OutcomeUnknownException> onTimeout) {
+        long cursor = afterSeq;
+        while (!Thread.currentThread().isInterrupted()) {
+            Page<T> page;
+            try {
+                page = fetchPage(cursor, WAIT_S);
+            } catch (OutcomeUnknownException failure) {
+                if (pauseAfterFailure()) {
+                    onTimeout.accept(failure);
+                }
+                continue;
+            }
+            if (!page.events().isEmpty()) {
+                consumer.accept(page);
+            }
+            cursor = page.next();
+        }
+    }
+
+    /** A closed client fails at once. Returns false if the thread is interrupted. */
+    private static boolean pauseAfterFailure() {
+        try {
+            Thread.sleep(Duration.ofSeconds(WAIT_S));
+            return true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    private Page<T> fetchPage(long afterSeq, int waitS) {
+        JsonNode page = Json.read(
+                transport.requireSuccess(transport.send(Call.get(path + "?after=" + afterSeq + "&wait_s=" + waitS))),
+                JsonNode.class);
+        return new Page<>(
+                page.path("events")
+                        .valueStream()
+                        .map(event -> Json.MAPPER.convertValue(event, eventType))
+                        .toList(),
+                page.path("next").asLong());
+    }
+}
