@@ -19,6 +19,7 @@ from datetime import datetime
 from pathlib import Path
 
 WAIT_S = 1
+MAX_PAGE_SIZE = 1000
 REQUEST_TIMEOUT_S = 5
 COMMAND_TIMEOUT_S = 60
 SCHEMA = """
@@ -97,6 +98,8 @@ def apply_events(database, broker):
                     query = "UPDATE allocation SET end_s = 0 WHERE reservation_id = ?"
                     database.execute(query, [event["reservation_id"]])
             database.execute("UPDATE feed_cursor SET seq = ?", [page["next"]])
+        if len(page["events"]) < MAX_PAGE_SIZE:
+            return
         wait_s = 0
 
 

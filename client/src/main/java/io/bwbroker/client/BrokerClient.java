@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +76,12 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Releases the rest of a confirmed reservation, and returns once every domain has done so. */
     public Reservation release(String requestId) {
-        HttpResponse<byte[]> response = transport.send(new Call("DELETE", createPath(requestId), null, true));
+        HttpResponse<byte[]> response;
+        try {
+            response = transport.send(new Call("DELETE", createPath(requestId), null, true));
+        } catch (OutcomeUnknownException failure) {
+            throw explainSlowRelease(requestId, failure);
+        }
         if (response.statusCode() == 409) {
             throw new RejectedException(409, requestId + " is pending or refused, so it cannot be released");
         }
@@ -160,6 +167,26 @@ public final class BrokerClient implements AutoCloseable {
 
     private <T> T send(Call call, Class<T> responseType) {
         return Json.read(transport.requireSuccess(transport.send(call)), responseType);
+    }
+
+    /** An origin that reports the state "releasing" is healthy, and waits for another domain. */
+    private OutcomeUnknownException explainSlowRelease(String requestId, OutcomeUnknownException failure) {
+        return getAsync(requestId)
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS)
+                .join()
+                .filter(reservation -> "releasing".equals(reservation.state()))
+                .map(reservation -> new OutcomeUnknownException(
+                        "%s has recorded the release of %s, and completes it by itself once the carriers after it (%s) have all answered"
+                                .formatted(
+                                        reservation.getOrigin(),
+                                        requestId,
+                                        reservation.hops().stream()
+                                                .skip(1)
+                                                .map(Hop::domain)
+                                                .collect(Collectors.joining(", "))),
+                        failure))
+                .orElse(failure);
     }
 
     private <T> T put(String path, Object body, Class<T> responseType) {

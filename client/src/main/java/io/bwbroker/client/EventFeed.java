@@ -11,6 +11,8 @@ public final class EventFeed<T> {
     /** Below the time after which a silent node counts as failed, so a long poll still detects a paused one. */
     private static final int WAIT_S = 1;
 
+    private static final int MAX_PAGE_SIZE = 1000;
+
     /** {@code next} is the {@code afterSeq} of the following call. */
     public record Page<T>(List<T> events, long next) {}
 
@@ -24,9 +26,14 @@ public final class EventFeed<T> {
         this.eventType = eventType;
     }
 
-    /** Returns up to 1,000 events after {@code afterSeq}, which is 0 for the first, without waiting. */
-    public Page<T> getPage(long afterSeq) {
-        return fetchPage(afterSeq, 0);
+    /** Passes the existing events after {@code afterSeq}, which is 0 for all, to {@code consumer}. Returns the last {@code next}. */
+    public long readPages(long afterSeq, Consumer<Page<T>> consumer) {
+        Page<T> page = new Page<>(List.of(), afterSeq);
+        do {
+            page = fetchPage(page.next(), 0);
+            consumer.accept(page);
+        } while (page.events().size() >= MAX_PAGE_SIZE);
+        return page.next();
     }
 
     /**

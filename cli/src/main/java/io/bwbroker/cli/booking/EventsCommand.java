@@ -118,12 +118,8 @@ public final class EventsCommand implements Callable<Integer> {
                     consumer,
                     failure ->
                             command.commandLine().getErr().println("warning: still trying; " + failure.getMessage()));
-            return;
-        }
-        for (EventFeed.Page<T> page = feed.getPage(cursors.getSeq(cursorKey));
-                !page.events().isEmpty();
-                page = feed.getPage(page.next())) {
-            consumer.accept(page);
+        } else {
+            feed.readPages(cursors.getSeq(cursorKey), consumer);
         }
     }
 

@@ -4,7 +4,6 @@ import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Event;
-import io.bwbroker.client.EventFeed;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
@@ -150,8 +149,7 @@ final class ReservationIndex {
     private boolean applyEvents(BrokerClient client, AtomicLong cursor) {
         long startNanos = System.nanoTime();
         LinkedHashSet<String> changedIds = new LinkedHashSet<>();
-        EventFeed.Page<Event> page = client.getEvents().getPage(cursor.get());
-        for (; !page.events().isEmpty(); page = client.getEvents().getPage(page.next())) {
+        long nextSeq = client.getEvents().readPages(cursor.get(), page -> {
             for (Event event : page.events()) {
                 changedIds.addLast(event.requestId());
                 if (changedIds.size() > MAX_LOOKUPS_PER_POLL) {
@@ -159,13 +157,13 @@ final class ReservationIndex {
                     skipNanosByOrigin.put(client, startNanos);
                 }
             }
-        }
+        });
         long readNanos = System.nanoTime();
         changedIds.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOOKUPS, client::get))
                 .flatMap(Optional::stream)
                 .forEach(reservation -> storeReservation(reservation, readNanos));
-        cursor.set(page.next());
+        cursor.set(nextSeq);
         return true;
     }
 

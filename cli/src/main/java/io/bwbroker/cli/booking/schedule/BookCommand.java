@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -174,7 +175,8 @@ public final class BookCommand implements Callable<Integer> {
                 ? resultsFile
                 : file.resolveSibling(getFileStem() + (dryRun ? ".quotes.csv" : ".results.csv"));
         // The file is opened first, so that nothing is booked if it cannot be written.
-        try (Writer resultsOutput = openResultsFile(target)) {
+        try {
+            checkWritable(target);
             PlanExecutor executor = new PlanExecutor(federation, existing, rows);
             List<BookingResult> results = needsPlan()
                     ? runPlan(rows, name, federation, existing, executor)
@@ -184,8 +186,9 @@ public final class BookCommand implements Callable<Integer> {
             report.printSummary(output);
             printAlternatives(results, federation, existing);
             boolean complete = !sync || dryRun || executor.printCost(output);
-            report.writeResults(resultsOutput);
-            resultsOutput.flush();
+            try (Writer resultsOutput = Files.newBufferedWriter(target)) {
+                report.writeResults(resultsOutput);
+            }
             output.println((dryRun ? "Nothing was booked. Quotes: " : "Results: ") + target);
             return complete ? report.getExitCode() : CommandException.EXIT_CODE;
         } catch (IOException failure) {
@@ -267,10 +270,10 @@ public final class BookCommand implements Callable<Integer> {
                 });
     }
 
-    private Writer openResultsFile(Path target) throws IOException {
+    private void checkWritable(Path target) throws IOException {
         if (Files.exists(target) && Files.isSameFile(target, file)) {
             throw new CommandException("the results file " + target + " is the schedule itself; change --results");
         }
-        return Files.newBufferedWriter(target);
+        Files.write(target, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 }
