@@ -188,6 +188,22 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      tags: [customer]
+      summary: List the caller's events in order
+      description: After a restore, seq jumps forward and events may repeat.
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Wait"}
+      responses:
+        "200":
+          description: Up to 1,000 events.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/directory:
     get:
       operationId: getDirectory
@@ -483,6 +499,23 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeLink
+      tags: [operator]
+      summary: Remove an inter-domain link that this domain owns
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The link has holds or allocations.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/links/{id}/calendar:
     parameters: [{$ref: "#/components/parameters/Id"}]
     get:
@@ -520,6 +553,23 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
         "409":
           description: The ID is in use.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeSite
+      tags: [operator]
+      summary: Remove a site
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The site has holds or allocations.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -595,6 +645,117 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/events:
+    get:
+      operationId: listAllocationEvents
+      tags: [operator]
+      summary: List the changes of the allocations in order
+      description: After a restore, seq jumps forward and events may repeat.
+      parameters:
+        - {$ref: "#/components/parameters/AfterSeq"}
+        - {$ref: "#/components/parameters/Wait"}
+      responses:
+        "200":
+          description: Up to 1,000 events.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AllocationEventPage"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/outages:
+    get:
+      operationId: listOutages
+      tags: [operator]
+      summary: List the outages
+      responses:
+        "200":
+          description: The outages.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutageList"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/outages/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    put:
+      operationId: putOutage
+      tags: [operator]
+      summary: Take a link out of service for an interval, whatever is booked
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OutageRequest"}}}
+      responses:
+        "200":
+          description: Committed. The origins of the affected reservations are told.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outage"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getOutage
+      tags: [operator]
+      summary: Get an outage with the allocations that it still affects
+      responses:
+        "200":
+          description: The outage.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outage"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: withdrawOutage
+      tags: [operator]
+      summary: End or cancel an outage
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/terminations:
+    post:
+      operationId: terminateReservation
+      tags: [operator]
+      summary: End a reservation that crosses this domain, in every domain
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TerminationRequest"}}}
+      responses:
+        "200":
+          description: Every domain has ended it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Termination"}}}
+        "202":
+          description: Not every domain has ended it yet. Repeat the call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Termination"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domain/write-offs:
+    post:
+      operationId: writeOffNeighbour
+      tags: [operator]
+      summary: Free the holds and allocations of a neighbour that will not return
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffRequest"}}}
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteOff"}}}
+        "409":
+          description: The neighbour is connected.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -682,6 +843,23 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeDescriptor
+      tags: [operator]
+      summary: Remove another domain's descriptor
+      responses:
+        "200":
+          description: Committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
+        "404":
+          description: The domain has nothing with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: Reservations cross the border with that domain.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/domain/nodes/{id}:
     parameters: [{$ref: "#/components/parameters/Id"}]
     put:
@@ -750,6 +928,7 @@ components:
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Domain: {name: domain, in: path, required: true, schema: {type: string}}
     AfterSeq: {name: after, in: query, schema: {type: integer, format: int64, default: 0}, description: Only a greater seq.}
+    Wait: {name: wait_s, in: query, schema: {type: integer, minimum: 0, maximum: 60, default: 0}, description: Seconds to wait for an event.}
     Link:
       name: link
       in: query
@@ -771,7 +950,7 @@ components:
     Time: {type: string, format: date-time, description: "UTC, whole seconds."}
     RequestTime: {type: string, format: date-time, description: RFC 3339 with an offset. Fractions are dropped.}
     Outcome: {type: string, enum: [pending, confirmed, refused]}
-    State: {type: string, enum: [scheduled, active, ended, releasing, released]}
+    State: {type: string, enum: [scheduled, active, impaired, ended, releasing, released]}
     Problem:
       type: object
       description: RFC 9457 problem details.
@@ -923,6 +1102,8 @@ components:
           type: array
           items: {type: string}
           description: "The extensions and backups of the replaced reservation that no longer fit this one. They stay booked."
+        impaired: {type: boolean, description: "Present while an outage overlaps the remaining time."}
+        disruptions: {type: array, items: {$ref: "#/components/schemas/Disruption"}}
         group_id: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
         extensions:
@@ -1064,6 +1245,8 @@ components:
         mbps: {type: integer, format: int64}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+        ingress: {type: string, description: "The link or site through which the feed enters this domain. Older records lack it."}
+        egress: {type: string, description: "The link or site through which the feed leaves this domain. Older records lack it."}
         age_ms: {type: integer, format: int64}
     Allocation:
       type: object
@@ -1075,6 +1258,114 @@ components:
         mbps: {type: integer, format: int64}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
+        ingress: {type: string, description: "The link or site through which the feed enters this domain. Older records lack it."}
+        egress: {type: string, description: "The link or site through which the feed leaves this domain. Older records lack it."}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [seq, type, request_id, time]
+      properties:
+        seq: {type: integer, format: int64}
+        type: {type: string, enum: [confirmed, refused, released, replaced, impaired, terminated]}
+        request_id: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: integer, format: int64, description: "The after parameter of the next call."}
+    AllocationEvent:
+      type: object
+      additionalProperties: false
+      required: [seq, type, time, reservation_id, links, mbps, start, end]
+      properties:
+        seq: {type: integer, format: int64}
+        type: {type: string, enum: [allocated, freed]}
+        time: {$ref: "#/components/schemas/Time"}
+        reservation_id: {type: string}
+        links: {type: array, items: {type: string}}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        ingress: {type: string, description: "The link or site through which the feed enters this domain. Older records lack it."}
+        egress: {type: string, description: "The link or site through which the feed leaves this domain. Older records lack it."}
+    AllocationEventPage:
+      type: object
+      additionalProperties: false
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/AllocationEvent"}}
+        next: {type: integer, format: int64, description: "The after parameter of the next call."}
+    Disruption:
+      type: object
+      description: An outage has link and end, and a termination has reason.
+      additionalProperties: false
+      required: [type, domain, start]
+      properties:
+        type: {type: string, enum: [outage, termination]}
+        domain: {type: string}
+        link: {type: string}
+        reason: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    OutageRequest:
+      type: object
+      additionalProperties: false
+      required: [link, start, end]
+      properties:
+        link: {type: string}
+        start: {$ref: "#/components/schemas/RequestTime"}
+        end: {$ref: "#/components/schemas/RequestTime"}
+    Outage:
+      type: object
+      additionalProperties: false
+      required: [id, link, start, end]
+      properties:
+        id: {type: string}
+        link: {type: string}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "Absent in the list of outages."}
+    OutageList:
+      type: object
+      additionalProperties: false
+      required: [outages]
+      properties:
+        outages: {type: array, items: {$ref: "#/components/schemas/Outage"}}
+    TerminationRequest:
+      type: object
+      additionalProperties: false
+      required: [reservation_id, reason]
+      properties:
+        reservation_id: {type: string}
+        reason: {type: string}
+    Termination:
+      type: object
+      additionalProperties: false
+      required: [reservation_id, reason, actor, time, complete]
+      properties:
+        reservation_id: {type: string}
+        reason: {type: string}
+        actor: {type: string, description: "The ID of the operator's token."}
+        time: {$ref: "#/components/schemas/Time"}
+        complete: {type: boolean}
+    WriteOffRequest:
+      type: object
+      additionalProperties: false
+      required: [neighbour, reason]
+      properties:
+        neighbour: {type: string}
+        reason: {type: string}
+    WriteOff:
+      type: object
+      additionalProperties: false
+      required: [neighbour, hold_count, allocation_count]
+      properties:
+        neighbour: {type: string}
+        hold_count: {type: integer, format: int64}
+        allocation_count: {type: integer, format: int64}
     Decision:
       type: object
       additionalProperties: false
@@ -1116,7 +1407,7 @@ components:
         time: {$ref: "#/components/schemas/Time", description: "When this domain wrote the record."}
         billing_time:
           $ref: "#/components/schemas/Time"
-          description: "Assigns the billing period. Equal in every domain."
+          description: "Assigns the billing period. This domain's time of release."
     ResumeRequest:
       type: object
       additionalProperties: false

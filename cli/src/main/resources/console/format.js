@@ -96,7 +96,8 @@ export function formatRefusal({ reason, domain, link, rule, detail }) {
     domain && ` in ${domain}`,
     link && ` on ${link}`,
     rule && ` by rule ${rule}`,
-    detail && `: ${detail}`,
+    detail &&
+      `: ${detail.replace(/([a-z_]+)_micros=(\d+)/g, (_, name, micros) => `${name.replaceAll("_", " ")} ${formatMoney(micros, "").trim()}`)}`,
   ].join("");
 }
 

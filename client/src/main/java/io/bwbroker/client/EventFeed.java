@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 
 /** The events of one customer or operator in one domain, in order. After a restore, some may repeat. Thread-safe. */
 public final class EventFeed<T> {
-    /** Below the time after which a silent node counts as failed, so a long poll still detects a paused one. */
-    private static final int WAIT_S = 1;
+    /** Below {@link RetryRules#RESPONSE_TIMEOUT}. */
+    private static final long MAX_WAIT_S = 5;
 
     private static final int MAX_PAGE_SIZE = 1000;
 
@@ -45,7 +45,7 @@ public final class EventFeed<T> {
         while (!Thread.currentThread().isInterrupted()) {
             Page<T> page;
             try {
-                page = fetchPage(cursor, WAIT_S);
+                page = fetchPage(cursor, Math.clamp(transport.getTimeout().toSeconds() / 2, 1, MAX_WAIT_S));
             } catch (OutcomeUnknownException failure) {
                 if (pauseAfterFailure()) {
                     onTimeout.accept(failure);
@@ -62,7 +62,7 @@ public final class EventFeed<T> {
     /** A closed client fails at once. Returns false if the thread is interrupted. */
     private static boolean pauseAfterFailure() {
         try {
-            Thread.sleep(Duration.ofSeconds(WAIT_S));
+            Thread.sleep(Duration.ofSeconds(1));
             return true;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -70,7 +70,7 @@ public final class EventFeed<T> {
         }
     }
 
-    private Page<T> fetchPage(long afterSeq, int waitS) {
+    private Page<T> fetchPage(long afterSeq, long waitS) {
         JsonNode page = Json.read(
                 transport.requireSuccess(transport.send(Call.get(path + "?after=" + afterSeq + "&wait_s=" + waitS))),
                 JsonNode.class);

@@ -14,6 +14,7 @@ import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,11 +22,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints reservations and quotes for people, with each carrier's decision and charge. */
 public final class ReservationPrinter {
+    /** Matches an amount in a broker's message, such as {@code max_price_micros=5000000}. */
+    private static final Pattern MICROS_VALUE = Pattern.compile("([a-z_]+)_micros=(\\d+)");
+
     private final PrintWriter output;
     private final String currency;
 
@@ -45,7 +50,13 @@ public final class ReservationPrinter {
                 + (refusal.domain() == null ? "" : " in " + refusal.domain())
                 + (refusal.link() == null ? "" : " on link " + refusal.link())
                 + (refusal.rule() == null ? "" : " by rule " + refusal.rule())
-                + (refusal.detail() == null ? "" : ": " + refusal.detail());
+                + (refusal.detail() == null
+                        ? ""
+                        : ": "
+                                + MICROS_VALUE
+                                        .matcher(refusal.detail())
+                                        .replaceAll(match -> match.group(1).replace('_', ' ') + " "
+                                                + Formats.formatAmount(new BigInteger(match.group(2)))));
     }
 
     public void print(Reservation reservation) {

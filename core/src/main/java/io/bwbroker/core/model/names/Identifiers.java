@@ -35,7 +35,9 @@ public final class Identifiers {
         if (!isValid(text, maxLength)) {
             String excerpt = text.length() > maxLength ? text.substring(0, maxLength) + "..." : text;
             throw new InvalidInputException(
-                    field, "\"" + excerpt + "\" does not match [A-Za-z0-9][A-Za-z0-9._:-]{0," + (maxLength - 1) + "}");
+                    field,
+                    "\"" + excerpt + "\" must be 1 to " + maxLength
+                            + " ASCII letters, digits and . _ : -, and start with a letter or digit");
         }
     }
 

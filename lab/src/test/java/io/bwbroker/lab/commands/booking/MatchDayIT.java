@@ -60,7 +60,7 @@ class MatchDayIT {
                 .contains("no_route");
         assertThat(runCommand(1, "reserve cheap --gbps 2.5 --max-price 23.99" + feed)
                         .stdout())
-                .contains("price");
+                .contains("price", "total 24.00 exceeds max price 23.99");
 
         Reservation extension = parseReservation(runCommand(0, "reserve extra --extends single --duration 30m --json"));
 

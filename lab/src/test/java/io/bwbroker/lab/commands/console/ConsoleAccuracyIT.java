@@ -52,6 +52,7 @@ class ConsoleAccuracyIT {
               - {id: repriced, domain: t, CAPACITY}
               - {id: extended, domain: t, CAPACITY}
               - {id: changed, domain: t, capacity_mbps: 16000}
+              - {id: failed, domain: t, CAPACITY}
               - {id: typed, domain: t, CAPACITY}
               - {id: local, domain: a, CAPACITY}
             """.replace("CAPACITY", "capacity_mbps: 1000000");
@@ -227,6 +228,26 @@ class ConsoleAccuracyIT {
                         && feed.end().equals(original.end()));
         browser.typeText("#search", "match:cup");
         browser.awaitCount("#list tr", 3);
+    }
+
+    @Test
+    void showsAnOutageAndATermination() throws Exception {
+        Reservation feed = reserve("unlucky", "failed", 1000, Instant.now());
+        browser.typeText("#search", "unlucky");
+        openReservation("unlucky");
+        try (OperatorClient owner = cluster.createConnection().openOperator("t")) {
+            owner.call(
+                    "PUT",
+                    "/v1/domain/outages/cut",
+                    Map.of("link", "failed", "start", feed.start(), "end", feed.end()));
+            browser.awaitText("#list", "unlucky.impaired");
+            browser.awaitText("#details", "outage in t on failed");
+
+            owner.terminateReservation(feed.reservationId(), "beyond repair");
+            browser.awaitText("#list", "unlucky.terminated");
+            browser.awaitText("#details", "termination in t.*beyond repair");
+            owner.call("DELETE", "/v1/domain/outages/cut", null);
+        }
     }
 
     @Test
