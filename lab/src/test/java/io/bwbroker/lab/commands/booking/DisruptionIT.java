@@ -31,7 +31,10 @@ class DisruptionIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.start(RevisionIT.TOPOLOGY.replace("id: s, nodes: 1", "id: s, nodes: 3"));
+        // The transit carrier is free, because an origin reroutes at no more than the original price.
+        cluster = TestCluster.start(RevisionIT.TOPOLOGY
+                .replace("id: s, nodes: 1", "id: s, nodes: 3")
+                .replaceFirst("(id: a, nodes: 1, pricing: )\\{.*?}", "$1{setup_fee_micros: 0, micros_per_gbps_hour: 0}"));
     }
 
     @AfterAll
