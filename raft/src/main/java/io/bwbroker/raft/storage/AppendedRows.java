@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** The serialized rows that one batch has in one sequence, or in a table without sequences. Later rows replace earlier ones. */
+/** The rows that one batch appends to one sequence, or to a table without sequences. Later rows replace earlier ones. */
 final class AppendedRows {
     private final RowArena arena;
     private final byte @Nullable [] floorKey;

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,16 @@ public final class RocksStore implements ReplicaStore {
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
+    /** The nodes of a local cluster share their cores, and are told that they have two. */
+    private static final int MIN_CORE_COUNT_FOR_MESSAGE_ARENA = 4;
+
     private record QueuedBatch(WriteBuffer buffer, CompletableFuture<Void> written) {}
 
     private record CachedLookup(ByteString key, Database.Lookup result) {}
 
     private final StoreDirectory directory;
     private final Executor stateThread;
+    private final Supplier<RowArena> arenaFactory;
     private final FailureLatch failureLatch;
     private final ExecutorService writer = BackgroundThreads.createSerialExecutor("store-writer");
     private final ExecutorService prefetcher = BackgroundThreads.createSerialExecutor("store-prefetcher");
@@ -41,8 +46,8 @@ public final class RocksStore implements ReplicaStore {
     private final List<CompletableFuture<LogPosition>> requestedFlushes = new ArrayList<>();
     private Database database;
     private HighWaterMarks marks;
-    private WriteBuffer buffer = new WriteBuffer(new RowArena());
-    private RowArena spareArena = new RowArena();
+    private WriteBuffer buffer;
+    private RowArena spareArena;
     private LogPosition appliedPosition;
     private long queuedByteCount;
     private boolean hasUnmarkedWrites;
@@ -55,10 +60,14 @@ public final class RocksStore implements ReplicaStore {
      * @throws CorruptDataException if the store is damaged, or was found damaged while it was last open
      */
     public static RocksStore open(Path directory, Executor stateThread) {
-        return new RocksStore(directory, stateThread);
+        boolean hasOwnCores = Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT_FOR_MESSAGE_ARENA;
+        return new RocksStore(directory, stateThread, hasOwnCores ? MessageArena::new : SerializedArena::new);
     }
 
-    private RocksStore(Path path, Executor stateThread) {
+    RocksStore(Path path, Executor stateThread, Supplier<RowArena> arenaFactory) {
+        this.arenaFactory = arenaFactory;
+        buffer = new WriteBuffer(arenaFactory.get());
+        spareArena = arenaFactory.get();
         this.stateThread = stateThread;
         failureLatch = new FailureLatch(stateThread);
         directory = new StoreDirectory(path, failureLatch);
@@ -205,7 +214,7 @@ public final class RocksStore implements ReplicaStore {
         queuedBatches.add(new QueuedBatch(batch, written));
         queuedByteCount += batch.getByteCount();
         buffer = new WriteBuffer(spareArena);
-        spareArena = new RowArena();
+        spareArena = arenaFactory.get();
         return written;
     }
 
@@ -297,7 +306,7 @@ public final class RocksStore implements ReplicaStore {
         });
         database = newDatabase;
         marks = newDatabase.readMarks();
-        buffer = new WriteBuffer(new RowArena());
+        buffer = new WriteBuffer(arenaFactory.get());
         queuedBatches.clear();
         queuedByteCount = 0;
         lastLookup = null;

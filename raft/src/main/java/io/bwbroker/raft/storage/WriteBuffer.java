@@ -11,7 +11,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
- * The net effect of a run of writes. Appended rows are serialized at once. Other changes, which are often replaced or
+ * The net effect of a run of writes. Appended rows go into an arena. Other changes, which are often replaced or
  * cancelled soon, stay message objects and take precedence. The writer's thread may read a buffer that no longer changes.
  */
 final class WriteBuffer implements Database.BatchContent {
@@ -84,7 +84,7 @@ final class WriteBuffer implements Database.BatchContent {
         return arena.getByteCount() + updateByteCount;
     }
 
-    /** Serializes a row, and raises its mark in {@code marks}. If {@code key} is in a sequence, it has never been written. */
+    /** Adds a row, and raises its mark in {@code marks}. If {@code key} is in a sequence, it has never been written. */
     void appendRow(byte[] key, MessageLite value, HighWaterMarks marks) {
         ByteString prefix = HighWaterMarks.getPrefix(key);
         byte[] previousMark = marks.raiseMark(prefix, key);

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -28,7 +29,16 @@ class RocksStoreModelTest {
     private final TestStateThread stateThread = new TestStateThread();
 
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)
-    void matchesASortedMap(@ForAll long seed) throws IOException {
+    void matchesASortedMapWithSerializedRows(@ForAll long seed) throws IOException {
+        compareWithASortedMap(seed, SerializedArena::new);
+    }
+
+    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
+    void matchesASortedMapWithMessages(@ForAll long seed) throws IOException {
+        compareWithASortedMap(seed, MessageArena::new);
+    }
+
+    private void compareWithASortedMap(long seed, Supplier<RowArena> arenaFactory) throws IOException {
         Random random = new Random(seed);
         NavigableMap<Integer, StringValue> model = new TreeMap<>();
         Map<Long, NavigableMap<Integer, StringValue>> modelByOffset = new HashMap<>(Map.of(0L, new TreeMap<>()));
@@ -36,7 +46,7 @@ class RocksStoreModelTest {
         Set<Integer> writtenIndexes = new HashSet<>();
         long flushedOffset = 0;
         try (TestDirectory directory = TestDirectory.create()) {
-            RocksStore store = RocksStore.open(directory.path(), stateThread);
+            RocksStore store = new RocksStore(directory.path(), stateThread, arenaFactory);
             for (long offset = 1; offset <= 150; offset++) {
                 writeRandomly(store, model, writtenIndexes, (int) offset, random);
                 checkView(store, model, random);
@@ -52,7 +62,7 @@ class RocksStoreModelTest {
                 }
                 if (action <= 1) {
                     store.close();
-                    store = RocksStore.open(directory.path(), stateThread);
+                    store = new RocksStore(directory.path(), stateThread, arenaFactory);
                     assertThat(store.getAppliedPosition().offset()).isGreaterThanOrEqualTo(flushedOffset);
                     model = new TreeMap<>(
                             modelByOffset.get(store.getAppliedPosition().offset()));
