@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -187,16 +188,17 @@ final class Database implements AutoCloseable {
     }
 
     private @Nullable Lookup lookUpInCachedBlocks(byte[] key) {
-        return this.<@Nullable Lookup>callNative(() -> {
+        Optional<Lookup> result = callNative(() -> {
             try (ReadOptions readOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
-                return Lookup.of(blocks.findValue(readOptions, key));
+                return Optional.of(Lookup.of(blocks.findValue(readOptions, key)));
             } catch (RocksDBException exception) {
                 if (exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Incomplete) {
-                    return null;
+                    return Optional.empty();
                 }
                 throw exception;
             }
         });
+        return result.orElse(null);
     }
 
     /** {@code snapshot} is null for the latest value. */

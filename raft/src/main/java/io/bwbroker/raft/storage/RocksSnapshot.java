@@ -122,7 +122,7 @@ final class RocksSnapshot implements StoreSnapshot {
             }
         }
         for (PeekingIterator<Row> source : sources) {
-            if (least != null && source.hasNext() && Arrays.equals(source.peek().key(), least.key())) {
+            if (least != null && source.hasNext() && Row.KEY_ORDER.compare(source.peek(), least) == 0) {
                 source.next();
             }
         }
