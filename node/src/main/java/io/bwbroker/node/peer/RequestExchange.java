@@ -31,13 +31,13 @@ final class RequestExchange {
 
     private record Message(FrameType type, int requestId, ByteString content) {}
 
-    private record Call(ByteString request, CompletableFuture<ByteString> response) {}
+    private record OutgoingRequest(ByteString request, CompletableFuture<ByteString> response) {}
 
     private final String domainId;
     private final PeerConnection connection;
     private final Function<ByteString, CompletableFuture<ByteString>> requestHandler;
-    private final Queue<Call> waitingCalls = new ArrayDeque<>();
-    private final Map<Integer, Call> activeCalls = new HashMap<>();
+    private final Queue<OutgoingRequest> waitingCalls = new ArrayDeque<>();
+    private final Map<Integer, OutgoingRequest> activeCalls = new HashMap<>();
     /** The head is being sent. */
     private final Queue<Message> outgoingMessages = new ArrayDeque<>();
 
@@ -63,7 +63,7 @@ final class RequestExchange {
             return CompletableFuture.failedFuture(
                     new IOException(MAX_WAITING_REQUESTS + " requests already wait for " + domainId));
         }
-        Call call = new Call(request, new CompletableFuture<>());
+        OutgoingRequest call = new OutgoingRequest(request, new CompletableFuture<>());
         waitingCalls.add(call);
         startWaitingCalls();
         return call.response();
@@ -90,18 +90,18 @@ final class RequestExchange {
 
     /** Fails every call that has no response yet. The connection is closed already. */
     void failCalls() {
-        List<Call> calls = new ArrayList<>(activeCalls.values());
+        List<OutgoingRequest> calls = new ArrayList<>(activeCalls.values());
         calls.addAll(waitingCalls);
         activeCalls.clear();
         waitingCalls.clear();
-        for (Call call : calls) {
+        for (OutgoingRequest call : calls) {
             call.response().completeExceptionally(new IOException("the session with " + domainId + " ended"));
         }
     }
 
     private void startWaitingCalls() {
         while (activeCalls.size() < MAX_ACTIVE_REQUESTS && !waitingCalls.isEmpty()) {
-            Call call = waitingCalls.remove();
+            OutgoingRequest call = waitingCalls.remove();
             int requestId = nextRequestId++;
             activeCalls.put(requestId, call);
             // Ending the session, rather than only the call, keeps both sides' counts of active requests equal.
@@ -143,7 +143,7 @@ final class RequestExchange {
     }
 
     private void handleResponse(Message response) throws ProtocolException {
-        Call call = activeCalls.remove(response.requestId());
+        OutgoingRequest call = activeCalls.remove(response.requestId());
         if (call == null) {
             throw new ProtocolException(response.type() + " for unknown request " + response.requestId());
         }
