@@ -3,7 +3,6 @@ package io.bwbroker.lab.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bwbroker.node.http.transport.DeferredFlush;
-import io.bwbroker.node.http.transport.EmptyFlushFilter;
 import io.bwbroker.node.http.transport.Http2Handlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -71,7 +70,6 @@ final class NodeConnection extends Http2EventAdapter {
                 newChannel
                         .pipeline()
                         .addLast(sslContext.newHandler(newChannel.alloc(), uri.getHost(), uri.getPort()))
-                        .addLast(new EmptyFlushFilter())
                         .addLast(
                                 Http2Handlers.createBuilder(false, Http2Settings.defaultSettings(), NodeConnection.this)
                                         .encoderEnforceMaxConcurrentStreams(true)

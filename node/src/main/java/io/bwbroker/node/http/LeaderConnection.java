@@ -2,7 +2,6 @@ package io.bwbroker.node.http;
 
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.transport.DeferredFlush;
-import io.bwbroker.node.http.transport.EmptyFlushFilter;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Http2Handlers;
 import io.bwbroker.node.http.transport.Response;
@@ -89,11 +88,7 @@ final class LeaderConnection extends Http2EventAdapter {
                     protected void initChannel(Channel newChannel) {
                         newChannel
                                 .pipeline()
-                                .addLast(
-                                        sslContext.newHandler(newChannel.alloc()),
-                                        new EmptyFlushFilter(),
-                                        handler,
-                                        new FailureHandler());
+                                .addLast(sslContext.newHandler(newChannel.alloc()), handler, new FailureHandler());
                     }
                 })
                 .connect(InetSocketAddress.createUnresolved(leader.host(), leader.apiPort()))

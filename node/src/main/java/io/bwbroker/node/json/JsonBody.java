@@ -100,10 +100,13 @@ public final class JsonBody {
                 : fields[index].reader().readValue(name, parser);
     }
 
-    @SuppressWarnings("unchecked")
+    @SuppressWarnings({"unchecked", "ReferenceEquality"}) // Fields are constants.
     private <T> @Nullable T findValue(Field<T> field) {
-        Object value = values[findIndex(field.name())];
-        return value == NULL_VALUE ? null : (T) value;
+        int index = 0;
+        while (fields[index] != field) {
+            index++;
+        }
+        return values[index] == NULL_VALUE ? null : (T) values[index];
     }
 
     private int findIndex(String name) {

@@ -1,13 +1,11 @@
 package io.bwbroker.node.http.transport;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2LocalFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
@@ -34,14 +32,7 @@ public final class Http2Handlers {
                 .frameListener(listener)
                 .decoderEnforceMaxRstFramesPerWindow(0, 0)
                 .encoderEnforceMaxRstFramesPerWindow(0, 0)
-                .headerSensitivityDetector((name, _) -> isVariableHeader(name))
                 .gracefulShutdownTimeoutMillis(0);
-    }
-
-    /** Such a header stays out of the HPACK table, from which it would evict the headers that repeat. */
-    private static boolean isVariableHeader(CharSequence name) {
-        return HttpHeaderNames.CONTENT_LENGTH.contentEquals(name)
-                || Http2Headers.PseudoHeaderName.PATH.value().contentEquals(name);
     }
 
     /** Raises the receive window of the whole connection, which no setting controls, to {@code windowBytes}. */

@@ -45,11 +45,7 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
                 .maxHeaderListSize(ApiLimits.MAX_HEADER_BYTES)
                 .initialWindowSize(2 * ApiLimits.MAX_BODY_BYTES);
         handler = Http2Handlers.createBuilder(true, settings, this).build();
-        context = connection
-                .getChannel()
-                .pipeline()
-                .addLast(new EmptyFlushFilter(), handler)
-                .context(handler);
+        context = connection.getChannel().pipeline().addLast(handler).context(handler);
     }
 
     @Override
