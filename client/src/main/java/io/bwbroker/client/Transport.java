@@ -257,7 +257,11 @@ final class Transport implements AutoCloseable {
     }
 
     private static String describeFailure(IOException failure) {
-        return failure instanceof ConnectException ? "cannot connect" : failure.toString();
+        return switch (failure) {
+            case ConnectException _ -> "cannot connect";
+            case HttpTimeoutException _ -> "no answer in time";
+            default -> failure.toString();
+        };
     }
 
     private static boolean hasCertificateCause(@Nullable Throwable failure) {

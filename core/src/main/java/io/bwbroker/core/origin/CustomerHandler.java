@@ -53,11 +53,9 @@ public final class CustomerHandler {
         Reservation existing = context.log().findReservation(key);
         if (existing == null) {
             startSetup(key, resolver.resolve(customer, requestId, request), call);
-        } else if (RequestSyntax.removeEmptyPaths(existing.getRequest()).equals(request)) {
-            awaitOutcome(key, call);
         } else {
-            throw new InvalidInputException(
-                    Reply.Kind.PARAMETER_MISMATCH, "request_id", requestId + " was used with different parameters");
+            RequestSyntax.checkRepetition(existing, request);
+            awaitOutcome(key, call);
         }
     }
 

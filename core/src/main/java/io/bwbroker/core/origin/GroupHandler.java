@@ -81,13 +81,13 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
             return;
         }
         for (Reservation member : existing) {
-            if (!member.getGroupId().equals(group.getGroupId())
-                    || !member.getRequest().equals(requests.get(member.getRequestId()))) {
+            if (!member.getGroupId().equals(group.getGroupId())) {
                 throw new InvalidInputException(
                         Reply.Kind.PARAMETER_MISMATCH,
                         "request_id",
-                        member.getRequestId() + " was used with different parameters or outside this group");
+                        member.getRequestId() + " was used outside this group");
             }
+            RequestSyntax.checkRepetition(member, Objects.requireNonNull(requests.get(member.getRequestId())));
         }
         if (existing.size() != (stored == null ? group : stored).getRequestIdsCount()
                 || existing.size() != requests.size()) {
@@ -111,6 +111,7 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
                 () -> members.add(resolver.resolve(group.getCustomer(), requestId, request).toBuilder()
                         .setGroupId(group.getGroupId())
                         .build())));
+        members.replaceAll(member -> joinMovedChain(member, members));
         Set<String> changedIds = new HashSet<>();
         for (Reservation member : members) {
             if (customers.awaitOtherChange(member, call, () -> startOrJoin(group, requests, call))) {
@@ -130,6 +131,24 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
             new GroupSetup(coordinator, members, permit).start(call.getAgeMs());
             answerAfter(group, this::findPendingOperation, call);
         }
+    }
+
+    /** An extension that is replaced together with the root of its chain extends the new root. */
+    private Reservation joinMovedChain(Reservation member, List<Reservation> members) {
+        if (!member.getRequest().hasReplaces()) {
+            return member;
+        }
+        Reservation old = Objects.requireNonNull(context.log()
+                .findReservation(StoreKeys.createReservationKey(
+                        member.getCustomer(), member.getRequest().getReplaces())));
+        String rootId = coordinator.getRelations().findRoot(old).getRequestId();
+        return members.stream()
+                .filter(other ->
+                        other.getRequest().getReplaces().equals(rootId) && other.getEndS() <= member.getStartS())
+                .findFirst()
+                .map(root ->
+                        member.toBuilder().setRootRequestId(root.getRequestId()).build())
+                .orElse(member);
     }
 
     private void checkMember(Reservation member, List<Reservation> members, Set<String> changedIds) {

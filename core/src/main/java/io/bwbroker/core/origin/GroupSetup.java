@@ -19,6 +19,7 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Siblings;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -325,10 +326,14 @@ final class GroupSetup {
         }
         roundCount++;
         context.log()
-                .appendAtomically(() -> members.forEach(member -> {
-                    Vote vote = Objects.requireNonNull(member.vote);
-                    coordinator.decide(member, vote.local, vote.offers, vote.accepted);
-                }));
+                // A root is decided before the extensions that it lists.
+                .appendAtomically(() -> members.stream()
+                        .sorted(Comparator.comparing(
+                                member -> !member.reservation.getRootRequestId().isEmpty()))
+                        .forEach(member -> {
+                            Vote vote = Objects.requireNonNull(member.vote);
+                            coordinator.decide(member, vote.local, vote.offers, vote.accepted);
+                        }));
         context.log().afterAppendedRecords(permit::release);
     }
 

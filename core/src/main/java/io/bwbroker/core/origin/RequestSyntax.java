@@ -2,18 +2,26 @@ package io.bwbroker.core.origin;
 
 import static io.bwbroker.core.api.InvalidInputException.checkRange;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that depend on neither time nor state. They throw {@link InvalidInputException}. */
 final class RequestSyntax {
     private static final int MAX_LABEL_COUNT = 16;
     private static final int MAX_LABEL_VALUE_BYTES = 256;
+
+    private static final Map<String, String> JSON_NAMES =
+            Map.of("start_s", "start", "end_s", "end", "extended_request_id", "extends");
 
     private RequestSyntax() {}
 
@@ -136,5 +144,26 @@ final class RequestSyntax {
         if (!present) {
             throw new InvalidInputException(field, "is required");
         }
+    }
+
+    /** @throws InvalidInputException naming the JSON fields in which the normalized {@code request} differs from that of {@code existing} */
+    static void checkRepetition(Reservation existing, ReservationRequest request) {
+        ReservationRequest original = removeEmptyPaths(existing.getRequest());
+        if (!original.equals(request)) {
+            String names = ReservationRequest.getDescriptor().getFields().stream()
+                    .filter(field -> !Objects.equals(getValue(original, field), getValue(request, field)))
+                    .map(field -> JSON_NAMES.getOrDefault(field.getName(), field.getName()))
+                    .collect(Collectors.joining(", "));
+            throw new InvalidInputException(
+                    Reply.Kind.PARAMETER_MISMATCH,
+                    "request_id",
+                    existing.getRequestId() + " was used with different parameters: " + names);
+        }
+    }
+
+    private static @Nullable Object getValue(ReservationRequest request, FieldDescriptor field) {
+        return field.isMapField()
+                ? request.getLabelsMap()
+                : request.getAllFields().get(field);
     }
 }

@@ -116,9 +116,12 @@ final class Rerouter {
                                 primary == null ? reservation : relations.findSuccessor(primary)),
                         relations.listBackups(reservation).stream())
                 .map(Relations::createKey)
-                .anyMatch(key -> context.state().findUndecidedChange(key) != null
-                        || context.state().findOpenReservation(key) instanceof Reservation open
-                                && open.getPhase() == Reservation.Phase.COMMITTING);
+                .anyMatch(key -> context.state().findUndecidedChange(key) != null || isCommitting(key));
+    }
+
+    private boolean isCommitting(ByteString key) {
+        Reservation open = context.state().findOpenReservation(key);
+        return open != null && open.getPhase() == Reservation.Phase.COMMITTING;
     }
 
     private void startReplacement(Task task, Reservation old) {

@@ -92,7 +92,8 @@ class OperatorApiTest extends ThreadingFixture {
         domain.advanceTime(30);
         assertThat(operator.get("/v1/domain/holds").expectLines()).containsExactly(parseJson("""
                 {"reservation_id": "d01/jelvane/far", "links": ["stadium", "l1"], "mbps": 6000,
-                 "start": "2027-03-06T19:00:00Z", "end": "2027-03-06T20:00:00Z", "age_ms": 30}"""));
+                 "start": "2027-03-06T19:00:00Z", "end": "2027-03-06T20:00:00Z", "age_ms": 30,
+                 "ingress": "stadium", "egress": "l1"}"""));
     }
 
     @Test

@@ -17,7 +17,9 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +141,45 @@ class ReplacementTest {
         assertThat(getOld().getHopsList())
                 .allSatisfy(hop -> assertThat(hop.getCreditMicros()).isEqualTo(hop.getChargeMicros()));
         scenario.finishAndExpect("new", Phase.CONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1800", "-1800", "86400"})
+    void chainThatAGroupMovesStaysAChain(long delayS) {
+        Reservation old = bookOld(1_000);
+        scenario.reserve(
+                "extra",
+                ReservationRequest.newBuilder().setExtendedRequestId("old").setDurationS(600));
+        Map<String, ReservationRequest> moves = new LinkedHashMap<>();
+        moves.put(
+                "new-extra",
+                ReservationRequest.newBuilder()
+                        .setReplaces("extra")
+                        .setStartS(old.getEndS() + delayS)
+                        .build());
+        moves.put("new", replace().setStartS(START_S + delayS).build());
+        scenario.client.reserveGroup(scenario.getLeader("d0"), "move", moves);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.reserve(
+                                "more",
+                                ReservationRequest.newBuilder()
+                                        .setExtendedRequestId("new")
+                                        .setDurationS(60))
+                        .getValue()
+                        .getStartS())
+                .isEqualTo(old.getEndS() + delayS + 600);
+    }
+
+    @Test
+    void repetitionWithOtherValuesNamesThem() {
+        bookOld(1_000);
+        assertThat(scenario.reserve(
+                                "old",
+                                createRequest(2_000).setStartS(START_S + 1).putLabels("match", "m03"))
+                        .getReply()
+                        .toString())
+                .contains("parameters: mbps, start, labels]");
     }
 
     @Test

@@ -47,7 +47,8 @@ public final class NodeProcesses {
         NodeJvm.ENVIRONMENT.forEach(builder.environment()::putIfAbsent);
         Process shell = builder.start();
         try (Writer script = shell.outputWriter()) {
-            // With SCHED_BATCH, which the nodes inherit, a node that wakes up does not preempt one whose caches are warm.
+            // With SCHED_BATCH, which the nodes inherit, a node that wakes up does not preempt one whose caches are
+            // warm.
             // Only Linux has chrt.
             script.write("chrt --batch --pid 0 $$ >/dev/null 2>&1\n");
             for (ClusterManifest.Node node : nodes) {

@@ -34,7 +34,8 @@ class DisruptionIT {
         // The transit carrier is free, because an origin reroutes at no more than the original price.
         cluster = TestCluster.start(RevisionIT.TOPOLOGY
                 .replace("id: s, nodes: 1", "id: s, nodes: 3")
-                .replaceFirst("(id: a, nodes: 1, pricing: )\\{.*?}", "$1{setup_fee_micros: 0, micros_per_gbps_hour: 0}"));
+                .replaceFirst(
+                        "(id: a, nodes: 1, pricing: )\\{.*?}", "$1{setup_fee_micros: 0, micros_per_gbps_hour: 0}"));
     }
 
     @AfterAll
