@@ -1,5 +1,6 @@
 package io.bwbroker.lab.bench;
 
+import com.google.common.primitives.Doubles;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.Json;
@@ -168,7 +169,9 @@ public final class BenchCommand implements Callable<Integer> {
         PrintWriter progress = spec.commandLine().getErr();
         LoadReport preload = null;
         List<BurstReport> bursts = new ArrayList<>();
-        try (var benchmark = new Benchmark(connection, retryOptions.createPolicy(), history, progress::println)) {
+        double maxRatePerS = Doubles.max(ratesPerS);
+        try (var benchmark =
+                new Benchmark(connection, retryOptions.createPolicy(), maxRatePerS, history, progress::println)) {
             if (durationS > 0 && preloadCount < WarmUp.CLOSED_LOOP_CALL_COUNT) {
                 benchmark.warmUpGenerator();
             }

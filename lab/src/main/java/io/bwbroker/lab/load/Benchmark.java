@@ -10,18 +10,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Preloads a running cluster and measures bursts on it. */
 public final class Benchmark implements AutoCloseable {
+    /** Fewer, busier threads wake up less often and with warmer caches. See journal/call-cost.md. */
+    private static final double RATE_PER_S_AND_THREAD = 12_000;
+
+    private static final int MAX_THREAD_COUNT = 8;
+
     private final ClusterManifest manifest;
     private final Consumer<String> progressListener;
     private final @Nullable HistoryWriter history;
     private final LoadClient client;
 
-    /** {@code historyFile}, if not null, is complete after {@link #close()}. */
+    /** Creates a benchmark for rates that one client thread can send. */
     public Benchmark(
             Connection connection, RetryPolicy policy, @Nullable Path historyFile, Consumer<String> progressListener) {
+        this(connection, policy, RATE_PER_S_AND_THREAD, historyFile, progressListener);
+    }
+
+    /** {@code historyFile}, if not null, is complete after {@link #close()}. {@code maxRatePerS} sizes the client. */
+    public Benchmark(
+            Connection connection,
+            RetryPolicy policy,
+            double maxRatePerS,
+            @Nullable Path historyFile,
+            Consumer<String> progressListener) {
         manifest = connection.getManifest();
         this.progressListener = progressListener;
         history = historyFile == null ? null : new HistoryWriter(historyFile, connection.getCustomer());
-        client = new LoadClient(connection, policy, history);
+        int threadCount = Math.clamp((long) Math.ceil(maxRatePerS / RATE_PER_S_AND_THREAD), 1, MAX_THREAD_COUNT);
+        client = new LoadClient(connection, policy, history, threadCount);
     }
 
     public LoadClient getClient() {

@@ -48,8 +48,7 @@ public final class LoadClient implements AutoCloseable {
     private static final int ALL_NODES_TIMEOUT_S = 3;
     private static final int ANY_NODE_TIMEOUT_S = 15;
 
-    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-            THREAD_COUNT, new DefaultThreadFactory("load-client", true), Transports.createIoHandlerFactory());
+    private final EventLoopGroup eventLoops;
     private final Map<String, DomainSession> sessions = new LinkedHashMap<>();
     private final Observer observer;
 
@@ -95,11 +94,25 @@ public final class LoadClient implements AutoCloseable {
 
     /** {@code history}, if not null, receives every response about a reservation, on an event loop. */
     public LoadClient(Connection connection, RetryPolicy policy, @Nullable Consumer<Answer> history) {
-        this(collectTokens(connection), policy, history);
+        this(connection, policy, history, THREAD_COUNT);
+    }
+
+    LoadClient(Connection connection, RetryPolicy policy, @Nullable Consumer<Answer> history, int threadCount) {
+        this(collectTokens(connection), policy, history, threadCount);
     }
 
     /** Calls only the nodes in the keys of {@code tokens}. */
     public LoadClient(Map<DomainEndpoint, String> tokens, RetryPolicy policy, @Nullable Consumer<Answer> history) {
+        this(tokens, policy, history, THREAD_COUNT);
+    }
+
+    private LoadClient(
+            Map<DomainEndpoint, String> tokens,
+            RetryPolicy policy,
+            @Nullable Consumer<Answer> history,
+            int threadCount) {
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("load-client", true), Transports.createIoHandlerFactory());
         observer = new Observer(history);
         Bootstrap template = new Bootstrap()
                 .channel(Transports.getSocketChannelClass())
