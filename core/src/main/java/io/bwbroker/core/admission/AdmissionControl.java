@@ -58,7 +58,7 @@ public final class AdmissionControl {
     }
 
     /** {@code horizonS} is the time before which the calendars are pruned. The load of {@code replaced} counts as free. */
-    public Verdict evaluate(LocalAttempt local, long horizonS, @Nullable Allocation replaced) {
+    public Verdict evaluateAttempt(LocalAttempt local, long horizonS, @Nullable Allocation replaced) {
         Allocation.Builder allocation = local.createAllocation();
         Refusal.Builder refusal = collectOwnLinks(local, allocation);
         if (refusal == null) {

@@ -18,20 +18,21 @@ import io.bwbroker.core.disruption.TerminationHandler;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.origin.Calls;
-import io.bwbroker.core.origin.Calls.Call;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
 import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.origin.GroupHandler;
+import io.bwbroker.core.origin.PendingCalls;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StateView;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
@@ -63,8 +64,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Broker implements StateMachine, BrokerService, NeighbourListener {
     private record Leadership(
-            LeaderContext context,
-            Calls calls,
+            LeaderLog log,
+            Scheduler scheduler,
+            PendingCalls calls,
             RollbackGuard guard,
             Participant participant,
             CustomerHandler customers,
@@ -110,16 +112,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     /** Does what is due, and returns the milliseconds until more is, or {@code Long.MAX_VALUE}. */
     public long runTimers() {
-        return leadership == null
-                ? Long.MAX_VALUE
-                : leadership.context.scheduler().runTimers();
+        return leadership == null ? Long.MAX_VALUE : leadership.scheduler.runTimers();
     }
 
     /** Returns what {@link #runTimers} would, without running anything. */
     public long getTimerDelayMs() {
-        return leadership == null
-                ? Long.MAX_VALUE
-                : leadership.context.scheduler().getTimerDelayMs();
+        return leadership == null ? Long.MAX_VALUE : leadership.scheduler.getTimerDelayMs();
     }
 
     @Override
@@ -130,72 +128,72 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void applyEntry(byte[] entry) {
         if (leadership == null) {
-            state.applyCommittedEntry(entry);
+            state.applyDurableEntry(entry);
         } else {
-            runAsLeader(leader -> leader.context.log().commitOldestEntry());
+            runAsLeader(leader -> leader.log.completeOldestEntry());
         }
     }
 
     @Override
     public void onLeadershipGained(int term) {
-        LeaderLog log = new LeaderLog(state, store, environment::getDomainTimeMs);
+        LeaderLog log = new LeaderLog(term, state, store, environment::getDomainTimeMs);
         boolean starting = environment.getMonotonicMs() - startMs < STARTUP_PERIOD_MS;
         long witnessTimeoutMs = starting ? STARTUP_WITNESS_TIMEOUT_MS : WITNESS_TIMEOUT_MS;
         connectedNeighbours.clear();
-        startHandlers(term, log, state.isBootstrapped() ? witnessTimeoutMs : 0);
+        startHandlers(log, state.isBootstrapped() ? witnessTimeoutMs : 0);
     }
 
     /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */
     private void restartHandlers() {
         Leadership previous = Objects.requireNonNull(leadership, "not the leader");
-        startHandlers(previous.context.term(), previous.context.log(), 0);
+        startHandlers(previous.log, 0);
         List.copyOf(connectedNeighbours).forEach(this::onNeighbourConnected);
         previous.calls.failAll();
     }
 
-    private void startHandlers(int term, LeaderLog log, long witnessTimeoutMs) {
+    private void startHandlers(LeaderLog log, long witnessTimeoutMs) {
         Scheduler scheduler = new Scheduler(environment::getMonotonicMs);
-        LeaderContext context = new LeaderContext(
-                domainId,
-                term,
-                state,
-                log,
-                store,
-                scheduler,
-                new ClockGuard(state, log, scheduler, environment, options),
-                environment,
-                options);
+        ClockGuard clockGuard = new ClockGuard(state, log, scheduler, environment, options);
+        StoreReader reader = new StoreReader(store, log, scheduler);
+        ConfigChanges configChanges = new ConfigChanges(state, log, clockGuard, environment);
         if (!state.isBootstrapped()) {
             DomainConfig config = bootstrapConfig.get();
             ConfigValidator.validate(domainId, config);
-            context.log()
-                    .append(LogRecord.newBuilder()
+            log.append(LogRecord.newBuilder()
                             .setBootstrap(BootstrapRecord.newBuilder()
                                     .setConfig(config)
                                     .setMacKeyHigh(environment.createSecret())
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
         }
-        RollbackGuard guard = new RollbackGuard(context, this::restartHandlers);
+        RollbackGuard guard = new RollbackGuard(
+                state, log, reader, scheduler, clockGuard, environment, options, this::restartHandlers);
         Coordinator coordinator = guard.getCoordinator();
-        CustomerHandler customers = new CustomerHandler(context, coordinator);
+        CustomerHandler customers = new CustomerHandler(state, log, reader, environment, coordinator);
         NoticeSender notices = new NoticeSender(
-                context, new DisruptionRecorder(context, coordinator, guard::isOperating), guard::isOperating);
-        TerminationHandler terminations = new TerminationHandler(context, coordinator.getParticipant(), notices);
+                state,
+                scheduler,
+                environment,
+                new DisruptionRecorder(
+                        state, log, reader, scheduler, clockGuard, environment, coordinator, guard::isOperating),
+                guard::isOperating);
+        TerminationHandler terminations = new TerminationHandler(
+                state, log, reader, scheduler, environment, coordinator.getParticipant(), notices);
         leadership = new Leadership(
-                context,
-                new Calls(context),
+                log,
+                scheduler,
+                new PendingCalls(log, scheduler),
                 guard,
                 coordinator.getParticipant(),
                 customers,
-                new GroupHandler(context, coordinator, customers),
-                new OperatorHandler(context, terminations),
+                new GroupHandler(state, log, reader, coordinator, customers),
+                new OperatorHandler(state, log, environment, configChanges, terminations),
                 notices,
-                new OutageHandler(context, notices),
+                new OutageHandler(state, reader, scheduler, clockGuard, environment, configChanges, notices),
                 terminations,
-                new EventFeeds(context));
+                new EventFeeds(state, reader, scheduler));
         runAsLeader(leader -> {
-            leader.context.clockGuard().start();
+            clockGuard.start();
             leader.guard.start(witnessTimeoutMs);
         });
     }
@@ -206,22 +204,19 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         if (lost != null) {
             leadership = null;
             state.getEvents().setListener(_ -> {});
-            lost.context.log().rollBack();
+            lost.log.rollBack();
             lost.calls.failAll();
         }
     }
 
     @Override
     public Urgency getUrgency() {
-        return leadership == null ? Urgency.NONE : leadership.context.log().getUrgency();
+        return leadership == null ? Urgency.NONE : leadership.log.getUrgency();
     }
 
     @Override
     public byte[] pollEntry() {
-        return Objects.requireNonNull(leadership, "not the leader")
-                .context
-                .log()
-                .pollEntry();
+        return Objects.requireNonNull(leadership, "not the leader").log.pollEntry();
     }
 
     @Override
@@ -251,7 +246,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             } else {
                 leader.guard.onBorderMessage(neighbourId, signal);
             }
-            leader.context.scheduler().runTasks();
+            leader.scheduler.runTasks();
         }
     }
 
@@ -405,7 +400,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     /** As {@link #handleCall}, once the neighbours have had their chance to show a new leader that its state was rolled back. */
-    private <T> void handleWitnessedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+    private <T> void handleWitnessedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {
         Leadership current = leadership;
         if (current == null || !current.guard.isWaitingForWitnesses()) {
             handleCall(callback, handler);
@@ -417,13 +412,13 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         }
     }
 
-    private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, Call<T>> handler) {
+    private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {
         if (leadership == null) {
             callback.accept(
                     new Reply.Failure<>(Reply.Kind.NOT_LEADER, "", "this node is not the leader of " + domainId));
         }
         runAsLeader(leader -> {
-            Call<T> call = leader.calls.open(callback);
+            PendingCall<T> call = leader.calls.open(callback);
             call.runHandler(() -> handler.accept(leader, call));
         });
     }
@@ -432,7 +427,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         Leadership leader = leadership;
         if (leader != null) {
             handler.accept(leader);
-            leader.context.scheduler().runTasks();
+            leader.scheduler.runTasks();
         }
     }
 }

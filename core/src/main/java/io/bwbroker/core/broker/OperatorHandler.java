@@ -1,13 +1,15 @@
 package io.bwbroker.core.broker;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.disruption.TerminationHandler;
-import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Document;
@@ -15,9 +17,14 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LogRecord;
 
 /** Appends what is not signalling: changes of configuration and documents. */
-record OperatorHandler(LeaderContext context, TerminationHandler terminations) {
+record OperatorHandler(
+        DomainState state,
+        LeaderLog log,
+        BrokerEnvironment environment,
+        ConfigChanges configChanges,
+        TerminationHandler terminations) {
 
-    void changeConfig(String actor, ConfigChange change, Call<DomainConfig> call) {
+    void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         if (change.hasRemoveDescriptor()) {
             terminations.listBorderHolds(
                     change.getRemoveDescriptor(),
@@ -30,28 +37,27 @@ record OperatorHandler(LeaderContext context, TerminationHandler terminations) {
         }
     }
 
-    void storeDocument(String name, ByteString content, Call<Boolean> call) {
+    void storeDocument(String name, ByteString content, PendingCall<Boolean> call) {
         InvalidInputException.checkRange("length of name", name.length(), 1, Limits.MAX_DETAIL_LENGTH);
         InvalidInputException.checkRange("size of content", content.size(), 0, Limits.MAX_DOCUMENT_BYTES);
-        context.log()
-                .append(LogRecord.newBuilder()
+        log.append(LogRecord.newBuilder()
                         .setDocument(Document.newBuilder()
                                 .setName(name)
                                 .setContent(content)
-                                .setTimeMs(context.getTimeMs())))
-                .afterCommit(() -> call.succeed(true));
+                                .setTimeMs(environment.getDomainTimeMs())))
+                .runWhenDurable(() -> call.succeed(true));
     }
 
-    private void appendChange(String actor, ConfigChange change, Call<DomainConfig> call) {
-        PendingEntry entry = ConfigChanges.append(context, actor, change);
-        DomainConfig changed = context.getConfig().getMessage();
-        entry.afterCommit(() -> call.succeed(changed));
+    private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
+        PendingEntry entry = configChanges.append(actor, change);
+        DomainConfig changed = state.getConfig().getMessage();
+        entry.runWhenDurable(() -> call.succeed(changed));
     }
 
     /** Without the descriptor there is no session, so nothing on the border could be released. */
     private void checkBorderUnused(String neighbourId, int allocationCount) {
         long count = allocationCount
-                + context.state().getHolds().getHolds().stream()
+                + state.getHolds().getHolds().stream()
                         .filter(hold -> hold.getUpstreamDomain().equals(neighbourId)
                                 || hold.getDownstreamDomain().equals(neighbourId))
                         .count();

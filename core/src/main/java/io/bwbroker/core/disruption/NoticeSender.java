@@ -2,9 +2,10 @@ package io.bwbroker.core.disruption;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Signal;
@@ -40,33 +41,41 @@ public final class NoticeSender {
         }
     }
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final DisruptionRecorder origin;
     private final BooleanSupplier operating;
     private final Scheduler.PeriodicCheck sendCheck;
     private final Map<Key, Notice> notices = new LinkedHashMap<>();
 
     /** Nothing is sent or recorded while {@code operating} is false. */
-    public NoticeSender(LeaderContext context, DisruptionRecorder origin, BooleanSupplier operating) {
-        this.context = context;
+    public NoticeSender(
+            DomainState state,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
+            DisruptionRecorder origin,
+            BooleanSupplier operating) {
+        this.state = state;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.origin = origin;
         this.operating = operating;
-        this.sendCheck = context.scheduler().createPeriodicCheck(this::sendDueNotices);
+        this.sendCheck = scheduler.createPeriodicCheck(this::sendDueNotices);
     }
 
     /** Handles {@code DISRUPTED} and {@code NOTED}. */
     public void onSignal(String neighbourId, Signal signal) {
-        LocalAttempt local = LocalAttempt.parse(signal.getAttempt(), context.domainId());
+        LocalAttempt local = LocalAttempt.parse(signal.getAttempt(), state.getDomainId());
         boolean noted = signal.getType() == Signal.Type.NOTED;
         if (local == null
                 || signal.getDisruptionsCount() != 1
                 || !neighbourId.equals(noted ? local.getUpstreamDomain() : local.getDownstreamDomain())
                 || !fitsPath(local, signal.getDisruptions(0), noted ? local.index() : local.index() + 1)) {
-            context.environment()
-                    .logEvent(
-                            "signal_rejected",
-                            "",
-                            signal.getType() + " from " + neighbourId + ": the disruption does not fit the path");
+            environment.logEvent(
+                    "signal_rejected",
+                    "",
+                    signal.getType() + " from " + neighbourId + ": the disruption does not fit the path");
         } else if (noted) {
             relayAnswer(local, signal.getDisruptions(0));
         } else {
@@ -81,7 +90,7 @@ public final class NoticeSender {
     }
 
     private boolean sendDueNotices() {
-        long nowMs = context.getNowMs();
+        long nowMs = scheduler.getMonotonicMs();
         if (operating.getAsBoolean()) {
             for (Notice notice : notices.values().stream()
                     .filter(notice -> notice.dueMs <= nowMs)
@@ -109,7 +118,7 @@ public final class NoticeSender {
     }
 
     private void relayAnswer(LocalAttempt local, Disruption disruption) {
-        if (!disruption.getDomain().equals(context.domainId())) {
+        if (!disruption.getDomain().equals(state.getDomainId())) {
             sendSignal(local.getDownstreamDomain(), Signal.Type.NOTED, local, disruption);
             return;
         }
@@ -117,19 +126,18 @@ public final class NoticeSender {
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
             notices.remove(key);
-            context.scheduler().enqueue(notice.onNoted);
+            scheduler.enqueue(notice.onNoted);
         }
     }
 
     private void sendSignal(String neighbourId, Signal.Type type, LocalAttempt local, Disruption disruption) {
-        context.environment()
-                .sendSignal(
-                        neighbourId,
-                        Signal.newBuilder()
-                                .setType(type)
-                                .setAttempt(local.key())
-                                .addDisruptions(disruption)
-                                .build());
+        environment.sendSignal(
+                neighbourId,
+                Signal.newBuilder()
+                        .setType(type)
+                        .setAttempt(local.key())
+                        .addDisruptions(disruption)
+                        .build());
     }
 
     /** Returns whether the domain of {@code disruption} is at {@code minIndex} or further down the path, beside its link. */

@@ -3,12 +3,16 @@ package io.bwbroker.core.disruption;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
@@ -31,56 +35,72 @@ public final class OutageHandler {
     /** The actor of the change that removes a withdrawn outage. */
     private static final String SYSTEM_ACTOR = "bwbroker";
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final StoreReader reader;
+    private final Scheduler scheduler;
+    private final ClockGuard clockGuard;
+    private final BrokerEnvironment environment;
+    private final ConfigChanges configChanges;
     private final NoticeSender notices;
 
-    public OutageHandler(LeaderContext context, NoticeSender notices) {
-        this.context = context;
+    public OutageHandler(
+            DomainState state,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            ConfigChanges configChanges,
+            NoticeSender notices) {
+        this.state = state;
+        this.reader = reader;
+        this.scheduler = scheduler;
+        this.clockGuard = clockGuard;
+        this.environment = environment;
+        this.configChanges = configChanges;
         this.notices = notices;
-        context.getConfig().getMessage().getOutagesList().forEach(outage -> announce(outage, _ -> {}));
+        state.getConfig().getMessage().getOutagesList().forEach(outage -> announce(outage, _ -> {}));
     }
 
     /** An outage with the same ID and other values is withdrawn. */
-    public void putOutage(String actor, Outage request, Call<OutageStatus> call) {
+    public void putOutage(String actor, Outage request, PendingCall<OutageStatus> call) {
         Outage existing = findOutage(request.getId());
         if (existing != null && existing.toBuilder().clearSerial().build().equals(request)) {
             getOutage(request.getId(), call);
             return;
         }
         Outage outage = request.toBuilder()
-                .setSerial(context.state().getHeader().getConfigChangeCount() + 1)
+                .setSerial(state.getHeader().getConfigChangeCount() + 1)
                 .build();
-        ConfigChanges.append(
-                context, actor, ConfigChange.newBuilder().setPutOutage(outage).build());
+        configChanges.append(
+                actor, ConfigChange.newBuilder().setPutOutage(outage).build());
         if (existing != null) {
             withdraw(actor, existing);
         }
         announce(outage, segments -> call.succeed(createStatus(outage, segments)));
     }
 
-    public void getOutage(String id, Call<OutageStatus> call) {
+    public void getOutage(String id, PendingCall<OutageStatus> call) {
         Outage outage = getExisting(id);
         listAffected(outage, segments -> call.succeed(createStatus(outage, segments)));
     }
 
-    public void withdrawOutage(String actor, String id, Call<Boolean> call) {
+    public void withdrawOutage(String actor, String id, PendingCall<Boolean> call) {
         withdraw(actor, getExisting(id));
         call.completeAfterBarrier(new Reply.Success<>(true));
     }
 
     private void withdraw(String actor, Outage outage) {
-        Outage withdrawn =
-                outage.toBuilder().setWithdrawnAtS(context.getTimeMs() / 1000).build();
-        ConfigChanges.append(
-                context,
-                actor,
-                ConfigChange.newBuilder().setPutOutage(withdrawn).build());
+        Outage withdrawn = outage.toBuilder()
+                .setWithdrawnAtS(environment.getDomainTimeMs() / 1000)
+                .build();
+        configChanges.append(
+                actor, ConfigChange.newBuilder().setPutOutage(withdrawn).build());
         announce(withdrawn, _ -> {});
     }
 
     /** A hold that is there now may commit later, and no other can be placed. */
     private void announce(Outage outage, Consumer<List<Segment>> onListed) {
-        List<Hold> holds = context.state().getHolds().getHolds().stream()
+        List<Hold> holds = state.getHolds().getHolds().stream()
                 .filter(hold -> isAffected(hold.getAllocation(), outage))
                 .toList();
         listAffected(outage, segments -> {
@@ -98,7 +118,7 @@ public final class OutageHandler {
 
     private void sendNotices(Outage outage, List<ByteString> attempts) {
         Disruption disruption = Disruption.newBuilder()
-                .setDomain(context.domainId())
+                .setDomain(state.getDomainId())
                 .setLink(outage.getLink())
                 .setSerial(outage.getSerial())
                 .setStartS(outage.getStartS())
@@ -106,7 +126,7 @@ public final class OutageHandler {
                 .build();
         Set<ByteString> unanswered = new HashSet<>(attempts);
         for (ByteString attempt : attempts) {
-            notices.addNotice(LocalAttempt.parseStored(attempt, context.domainId()), disruption, () -> {}, () -> {
+            notices.addNotice(LocalAttempt.parseStored(attempt, state.getDomainId()), disruption, () -> {}, () -> {
                 unanswered.remove(attempt);
                 if (unanswered.isEmpty()) {
                     onAllNoted(outage);
@@ -123,29 +143,28 @@ public final class OutageHandler {
             return;
         }
         if (outage.hasWithdrawnAtS()) {
-            ConfigChanges.append(
-                    context,
+            configChanges.append(
                     SYSTEM_ACTOR,
                     ConfigChange.newBuilder()
                             .setRemoveOutage(outage.getSerial())
                             .build());
-        } else if (outage.getEndS() > context.clockGuard().getPastEndS()) {
-            context.scheduler().schedule(REPETITION_INTERVAL_MS, () -> announce(outage, _ -> {}));
+        } else if (outage.getEndS() > clockGuard.getPastEndS()) {
+            scheduler.schedule(REPETITION_INTERVAL_MS, () -> announce(outage, _ -> {}));
         }
     }
 
     private void listAffected(Outage outage, Consumer<List<Segment>> onResult) {
-        context.readHistory(
+        reader.readHistory(
                 history -> history.listSegments(outage.getStartS(), allocation -> isAffected(allocation, outage)),
                 onResult);
     }
 
     private boolean isCurrent(Outage outage) {
-        return context.getConfig().getMessage().getOutagesList().contains(outage);
+        return state.getConfig().getMessage().getOutagesList().contains(outage);
     }
 
     private @Nullable Outage findOutage(String id) {
-        return context.getConfig().getMessage().getOutagesList().stream()
+        return state.getConfig().getMessage().getOutagesList().stream()
                 .filter(outage -> outage.getId().equals(id) && !outage.hasWithdrawnAtS())
                 .findFirst()
                 .orElse(null);

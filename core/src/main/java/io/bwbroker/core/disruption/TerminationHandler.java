@@ -4,13 +4,17 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -33,26 +37,41 @@ public final class TerminationHandler {
     /** Keeps a write-off from occupying the state thread. */
     private static final int BATCH_SIZE = 256;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final Participant participant;
     private final NoticeSender notices;
-    private final SetMultimap<String, Call<Termination>> callsByReservationId = LinkedHashMultimap.create();
+    private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
 
-    public TerminationHandler(LeaderContext context, Participant participant, NoticeSender notices) {
-        this.context = context;
+    public TerminationHandler(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
+            Participant participant,
+            NoticeSender notices) {
+        this.state = state;
+        this.log = log;
+        this.reader = reader;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.participant = participant;
         this.notices = notices;
-        context.readHistory(
+        reader.readHistory(
                 history -> history.listRows(Table.TERMINATION, Termination.parser()),
                 terminations -> terminations.stream()
                         .filter(termination -> !termination.getComplete())
                         .forEach(this::announce));
     }
 
-    public void terminate(String actor, String reservationId, String reason, Call<Termination> call) {
+    public void terminate(String actor, String reservationId, String reason, PendingCall<Termination> call) {
         checkReason(reason);
-        long nowS = context.getTimeMs() / 1000;
-        context.readHistory(
+        long nowS = environment.getDomainTimeMs() / 1000;
+        reader.readHistory(
                 history -> history.listSegments(
                         nowS, allocation -> allocation.getReservationId().equals(reservationId)),
                 segments -> {
@@ -71,26 +90,24 @@ public final class TerminationHandler {
                                 createDisruption(reason).build());
                     }
                     callsByReservationId.put(reservationId, call);
-                    context.scheduler()
-                            .schedule(
-                                    termination.getComplete() ? 0 : COMPLETION_WAIT_MS,
-                                    () -> answerCalls(reservationId));
+                    scheduler.schedule(
+                            termination.getComplete() ? 0 : COMPLETION_WAIT_MS, () -> answerCalls(reservationId));
                 });
     }
 
     /** Ends everything that waits for {@code neighbourId} or crosses the border with it. A repetition changes nothing. */
-    public void writeOff(String actor, String neighbourId, String reason, Call<WriteOffResult> call) {
+    public void writeOff(String actor, String neighbourId, String reason, PendingCall<WriteOffResult> call) {
         checkReason(reason);
         Disruption disruption =
                 createDisruption(reason).setWrittenOffDomain(neighbourId).build();
         int holdCount = participant.writeOffHolds(neighbourId);
-        context.environment().logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
-        context.readHistory(
+        environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
+        reader.readHistory(
                 history -> history.listRows(Table.PENDING_CREDIT, Hold.parser()),
                 holds -> holds.stream()
                         .filter(hold -> hold.getDownstreamDomain().equals(neighbourId))
                         .forEach(hold -> participant.presumeReleased(
-                                LocalAttempt.parseStored(hold.getAttempt(), context.domainId()))));
+                                LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId()))));
         listBorderHolds(
                 neighbourId,
                 holds -> terminateBatches(
@@ -105,8 +122,8 @@ public final class TerminationHandler {
 
     /** Lists the current and future allocations that cross the border with {@code neighbourId}. */
     public void listBorderHolds(String neighbourId, Consumer<List<Hold>> onResult) {
-        long nowS = context.getTimeMs() / 1000;
-        context.readHistory(
+        long nowS = environment.getDomainTimeMs() / 1000;
+        reader.readHistory(
                 history -> history.listSegments(nowS, _ -> true).stream()
                         .map(Segment::getHold)
                         .filter(hold -> hold.getUpstreamDomain().equals(neighbourId)
@@ -121,11 +138,9 @@ public final class TerminationHandler {
         if (count == holds.size()) {
             onDone.run();
         } else {
-            context.log()
-                    .getOpenEntry()
-                    .afterCommit(() -> context.scheduler()
-                            .enqueue(() ->
-                                    terminateBatches(actor, disruption, holds.subList(count, holds.size()), onDone)));
+            log.getOpenEntry()
+                    .runWhenDurable(() -> scheduler.enqueue(
+                            () -> terminateBatches(actor, disruption, holds.subList(count, holds.size()), onDone)));
         }
     }
 
@@ -137,25 +152,21 @@ public final class TerminationHandler {
                 .setActor(actor)
                 .build();
         // No other domain may act on a termination that a failover can lose.
-        context.log().append(LogRecord.newBuilder().setTermination(termination)).afterCommit(() -> {
-            context.environment()
-                    .logEvent(
-                            "terminated",
-                            termination.getReservationId(),
-                            "by " + actor + ": " + disruption.getReason());
-            context.scheduler().enqueue(() -> announce(termination));
+        log.append(LogRecord.newBuilder().setTermination(termination)).runWhenDurable(() -> {
+            environment.logEvent(
+                    "terminated", termination.getReservationId(), "by " + actor + ": " + disruption.getReason());
+            scheduler.enqueue(() -> announce(termination));
         });
         return termination;
     }
 
     private void announce(Termination termination) {
-        LocalAttempt local = LocalAttempt.parseStored(termination.getAttempt(), context.domainId());
+        LocalAttempt local = LocalAttempt.parseStored(termination.getAttempt(), state.getDomainId());
         Disruption disruption = termination.getDisruption();
         notices.addNotice(local, disruption, () -> release(local, disruption), () -> {
             // An origin that has no such reservation answers before this domain has released.
             release(local, disruption);
-            context.log()
-                    .append(LogRecord.newBuilder()
+            log.append(LogRecord.newBuilder()
                             .setTermination(termination.toBuilder().setComplete(true)))
                     .markAwaited();
             answerCalls(termination.getReservationId());
@@ -173,21 +184,20 @@ public final class TerminationHandler {
     }
 
     private void answerCalls(String reservationId) {
-        for (Call<Termination> call : callsByReservationId.removeAll(reservationId)) {
+        for (PendingCall<Termination> call : callsByReservationId.removeAll(reservationId)) {
             call.completeAfterBarrier(new Reply.Success<>(Objects.requireNonNull(findTermination(reservationId))));
         }
     }
 
     private @Nullable Termination findTermination(String reservationId) {
-        return context.log()
-                .find(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
+        return log.find(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
     }
 
     private Disruption.Builder createDisruption(String reason) {
         return Disruption.newBuilder()
-                .setDomain(context.domainId())
+                .setDomain(state.getDomainId())
                 .setReason(reason)
-                .setStartS(context.getTimeMs() / 1000)
+                .setStartS(environment.getDomainTimeMs() / 1000)
                 .setEndS(Limits.MAX_TIME_S);
     }
 

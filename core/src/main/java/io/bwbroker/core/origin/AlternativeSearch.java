@@ -1,7 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.core.origin.Calls.Call;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.Reservation;
@@ -47,11 +47,11 @@ final class AlternativeSearch {
 
     private final Coordinator coordinator;
     private final Reservation refused;
-    private final Call<Reservation> call;
+    private final PendingCall<Reservation> call;
     private final Alternatives.Builder alternatives = Alternatives.newBuilder();
     private int openDimensionCount = PARALLEL_QUOTE_COUNT;
 
-    private AlternativeSearch(Coordinator coordinator, Reservation refused, Call<Reservation> call) {
+    private AlternativeSearch(Coordinator coordinator, Reservation refused, PendingCall<Reservation> call) {
         this.coordinator = coordinator;
         this.refused = refused;
         this.call = call;
@@ -59,7 +59,7 @@ final class AlternativeSearch {
 
     /** {@code result} is that of {@code quote}. An extension has a fixed bandwidth and start, and so no alternatives. */
     static void answerWithAlternatives(
-            Coordinator coordinator, Quote quote, Reservation result, Call<Reservation> call) {
+            Coordinator coordinator, Quote quote, Reservation result, PendingCall<Reservation> call) {
         if (result.getPhase() == Reservation.Phase.CONFIRMED
                 || quote.getLinkAlternatives().isEmpty()
                 || result.getRequest().hasExtendedRequestId()) {
@@ -67,8 +67,8 @@ final class AlternativeSearch {
             return;
         }
         AlternativeSearch search = new AlternativeSearch(coordinator, result, call);
-        Scheduler scheduler = coordinator.getContext().scheduler();
-        scheduler.schedule(Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getNowMs()), search::answer);
+        Scheduler scheduler = coordinator.getScheduler();
+        scheduler.schedule(Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getMonotonicMs()), search::answer);
         for (Dimension dimension : Dimension.values()) {
             search.quoteNextVariant(dimension, quote);
         }
@@ -89,10 +89,7 @@ final class AlternativeSearch {
         }
         try {
             Quote quote = new Quote(
-                    coordinator,
-                    variant,
-                    new RequestResolver(coordinator.getContext()).createRouteSearch(variant),
-                    previous.permit);
+                    coordinator, variant, coordinator.getResolver().createRouteSearch(variant), previous.permit);
             quote.addListener(call, result -> onResult(dimension, quote, result));
             coordinator.startNegotiation(quote);
         } catch (InvalidInputException e) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
@@ -39,7 +38,7 @@ final class Completion extends Operation {
         this.reservation = reservation;
         this.local = local;
         this.inherited = inherited;
-        this.startMs = coordinator.getContext().getNowMs();
+        this.startMs = coordinator.getMonotonicMs();
         this.lastSendMs = startMs;
         coordinator.registerAttempt(local, this);
     }
@@ -54,7 +53,7 @@ final class Completion extends Operation {
     }
 
     void send() {
-        lastSendMs = coordinator.getContext().getNowMs();
+        lastSendMs = coordinator.getMonotonicMs();
         if (reservation.getPhase() == Reservation.Phase.COMMITTING) {
             coordinator.getParticipant().resendCommit(local);
         } else {
@@ -81,16 +80,16 @@ final class Completion extends Operation {
 
     /** A replacement stays pending until the old reservation is released. That begins only now, when every shared domain has credited it. */
     private void confirmAfterReplacedRelease() {
-        LeaderContext context = coordinator.getContext();
+
         ByteString oldKey = reservation.getRequest().hasReplaces()
                 ? StoreKeys.createReservationKey(
                         getCustomer(), reservation.getRequest().getReplaces())
                 : null;
-        Reservation old = oldKey == null ? null : context.log().findReservation(oldKey);
+        Reservation old = oldKey == null ? null : coordinator.getLog().findReservation(oldKey);
         if (oldKey == null || old == null) {
             confirm();
         } else if (old.getPhase() == Reservation.Phase.RELEASED) {
-            context.log().afterAppendedRecords(this::confirm);
+            coordinator.getLog().runWhenAllDurable(this::confirm);
         } else {
             Operation release = coordinator.findOperation(oldKey);
             if (release == null) {
@@ -99,7 +98,10 @@ final class Completion extends Operation {
                         oldKey,
                         old.getPhase() != Reservation.Phase.CONFIRMED
                                 ? old
-                                : beginRelease(context, old, context.getTimeMs() / 1000)
+                                : beginRelease(
+                                                coordinator.getLog(),
+                                                old,
+                                                coordinator.getEnvironment().getDomainTimeMs() / 1000)
                                         .setReplacedBy(reservation.getRequestId())
                                         .build(),
                         false);
@@ -109,14 +111,15 @@ final class Completion extends Operation {
     }
 
     private void confirm() {
-        LeaderContext context = coordinator.getContext();
+
         Reservation confirmed = getOpenReservation().toBuilder()
                 .setPhase(Reservation.Phase.CONFIRMED)
                 .build();
         coordinator.removeOperation(this);
-        context.log().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
-        if (context.environment().isDebugLogEnabled()) {
-            context.environment()
+        coordinator.getLog().append(LogRecord.newBuilder().setCompleteReservation(reservationKey));
+        if (coordinator.getEnvironment().isDebugLogEnabled()) {
+            coordinator
+                    .getEnvironment()
                     .logEvent(
                             "confirmed",
                             local.getReservationId(),
@@ -127,22 +130,22 @@ final class Completion extends Operation {
     }
 
     private void finishRelease() {
-        LeaderLog log = coordinator.getContext().log();
+        LeaderLog log = coordinator.getLog();
         coordinator.removeOperation(this);
         Reservation released = addCredits(getOpenReservation(), Objects.requireNonNull(log.findSegment(local.key())))
                 .setPhase(Reservation.Phase.RELEASED)
                 .build();
-        log.append(LogRecord.newBuilder().setReservation(released)).afterCommit(() -> notifyListeners(released));
+        log.append(LogRecord.newBuilder().setReservation(released)).runWhenDurable(() -> notifyListeners(released));
     }
 
     /** Its lists of extensions and backups may have changed since this operation began. */
     private Reservation getOpenReservation() {
-        return Objects.requireNonNull(coordinator.getContext().state().findOpenReservation(reservationKey));
+        return Objects.requireNonNull(coordinator.getState().findOpenReservation(reservationKey));
     }
 
     /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
-    static Reservation.Builder beginRelease(LeaderContext context, Reservation confirmed, long releasedAtS) {
-        Segment segment = Objects.requireNonNull(context.log().findSegment(confirmed.getAttempt()));
+    static Reservation.Builder beginRelease(LeaderLog log, Reservation confirmed, long releasedAtS) {
+        Segment segment = Objects.requireNonNull(log.findSegment(confirmed.getAttempt()));
         List<Offer> offers = Lists.newArrayList(
                 Iterables.concat(List.of(segment.getHold().getOffer()), segment.getDownstreamOffersList()));
         Segment released = segment.toBuilder()

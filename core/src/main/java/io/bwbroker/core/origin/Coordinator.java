@@ -2,6 +2,8 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Route;
@@ -10,9 +12,12 @@ import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
@@ -38,9 +43,14 @@ public final class Coordinator implements OriginListener {
     private static final long SEQUENCES_PER_MS = 1000;
     private static final long MAX_GROUP_ARRIVAL_LEAD_MS = 1000;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
     private final Participant participant;
     private final Relations relations;
+    private final RequestResolver resolver;
     private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
     /** Oldest first. */
@@ -55,16 +65,30 @@ public final class Coordinator implements OriginListener {
     private long attemptCount;
     private long lastGroupArrivalMs;
 
-    public Coordinator(LeaderContext context, SignalFilter filter) {
+    public Coordinator(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            BrokerOptions options,
+            SignalFilter filter) {
         // A rollback makes a domain repeat its terms, but not its time.
-        this.attemptCount = Math.max(0, context.getTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
-        this.context = context;
-        this.flowControl = new FlowControl(context);
-        this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
-        this.participant = new Participant(context, this, filter);
-        this.localRoute = new Route(List.of(context.domainId()), List.of());
-        this.relations = new Relations(context);
-        context.scheduler().enqueue(new RelationMigration(context)::start);
+        this.attemptCount = Math.max(0, environment.getDomainTimeMs() - SEQUENCE_EPOCH_MS) * SEQUENCES_PER_MS;
+        this.state = state;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
+        this.options = options;
+        this.flowControl = new FlowControl(state, scheduler, options);
+        this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
+        this.participant =
+                new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
+        this.localRoute = new Route(List.of(state.getDomainId()), List.of());
+        this.relations = new Relations(state, log);
+        this.resolver = new RequestResolver(state, log, environment);
+        scheduler.enqueue(new RelationMigration(state, log, reader, scheduler)::start);
     }
 
     public Participant getParticipant() {
@@ -79,8 +103,32 @@ public final class Coordinator implements OriginListener {
         }
     }
 
-    LeaderContext getContext() {
-        return context;
+    RequestResolver getResolver() {
+        return resolver;
+    }
+
+    DomainState getState() {
+        return state;
+    }
+
+    LeaderLog getLog() {
+        return log;
+    }
+
+    Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    BrokerEnvironment getEnvironment() {
+        return environment;
+    }
+
+    BrokerOptions getOptions() {
+        return options;
+    }
+
+    long getMonotonicMs() {
+        return scheduler.getMonotonicMs();
     }
 
     @Nullable
@@ -113,7 +161,7 @@ public final class Coordinator implements OriginListener {
     }
 
     void recordRoundTrip(long roundTripMs) {
-        resendInterval.recordRoundTrip(roundTripMs, context.getNowMs());
+        resendInterval.recordRoundTrip(roundTripMs, scheduler.getMonotonicMs());
     }
 
     long getResendIntervalMs(long startMs, long nowMs) {
@@ -126,7 +174,7 @@ public final class Coordinator implements OriginListener {
     }
 
     /** Appends the decision for {@code setup} and hands its calls to the commit phase. */
-    void decide(Operation setup, LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
+    void decideAttempt(Operation setup, LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
         Reservation committing = accepted.setPhase(Reservation.Phase.COMMITTING)
                 .setAttempt(local.key())
                 .build();
@@ -134,7 +182,7 @@ public final class Coordinator implements OriginListener {
         Completion completion = new Completion(this, setup.reservationKey, committing, local, false);
         setup.moveListenersTo(completion);
         addOperation(completion);
-        participant.decide(local, offers, relations.createRecord(committing));
+        participant.decideAttempt(local, offers, relations.createRecord(committing));
     }
 
     /** {@code reservation} is {@code COMMITTING} or {@code RELEASING}. */
@@ -143,7 +191,7 @@ public final class Coordinator implements OriginListener {
                 this,
                 reservationKey,
                 reservation,
-                LocalAttempt.parseStored(reservation.getAttempt(), context.domainId()),
+                LocalAttempt.parseStored(reservation.getAttempt(), state.getDomainId()),
                 inherited);
         addOperation(completion);
         completion.send();
@@ -154,7 +202,7 @@ public final class Coordinator implements OriginListener {
     void restartSetup(ByteString key, Reservation reservation, @Nullable Operation predecessor) {
         RouteSearch search;
         try {
-            search = new RequestResolver(context).createRouteSearch(reservation);
+            search = resolver.createRouteSearch(reservation);
         } catch (InvalidInputException e) {
             // The directory has changed since the request was accepted.
             Reservation refused = createRefused(
@@ -162,18 +210,18 @@ public final class Coordinator implements OriginListener {
                     Refusal.newBuilder().setReason(Refusal.Reason.NO_ROUTE).setDetail(String.valueOf(e.getMessage())));
             PendingEntry entry = appendRefusal(refused, true);
             if (predecessor != null) {
-                entry.afterCommit(() -> predecessor.notifyListeners(refused));
+                entry.runWhenDurable(() -> predecessor.notifyListeners(refused));
             }
             return;
         }
         // The other domains compare the arrival time with their clocks, and a recovery has no deadline.
-        long timeMs = context.getTimeMs();
+        long timeMs = environment.getDomainTimeMs();
         boolean recent = Math.abs(timeMs - reservation.getArrivalMs()) <= ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
         Reservation restarted = recent
                 ? reservation
                 : reservation.toBuilder().setArrivalMs(timeMs).build();
         if (!recent) {
-            context.log().append(LogRecord.newBuilder().setReservation(restarted));
+            log.append(LogRecord.newBuilder().setReservation(restarted));
         }
         Setup setup = new Setup(this, key, restarted, search, flowControl.admitRecordedSetups(restarted, 1));
         if (predecessor != null) {
@@ -186,8 +234,8 @@ public final class Coordinator implements OriginListener {
     Reservation createRefused(Reservation reservation, Refusal.Builder refusal) {
         return reservation.toBuilder()
                 .setPhase(Reservation.Phase.REFUSED)
-                .addHops(Hop.newBuilder().setDomain(context.domainId()))
-                .setRefusal(refusal.setDomain(context.domainId()))
+                .addHops(Hop.newBuilder().setDomain(state.getDomainId()))
+                .setRefusal(refusal.setDomain(state.getDomainId()))
                 .build();
     }
 
@@ -196,14 +244,14 @@ public final class Coordinator implements OriginListener {
         LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
         if (byOrigin) {
             String reservationId =
-                    Identifiers.createReservationId(context.domainId(), refused.getCustomer(), refused.getRequestId());
-            String attemptId = LocalAttempt.formatAttemptId(context.domainId(), context.term(), takeSequence());
+                    Identifiers.createReservationId(state.getDomainId(), refused.getCustomer(), refused.getRequestId());
+            String attemptId = LocalAttempt.formatAttemptId(state.getDomainId(), log.getTerm(), takeSequence());
             record.setDecision(DecisionRecord.newBuilder()
-                    .setDecision(context.createDecision(reservationId, attemptId, refused.getRefusal())));
-            context.environment()
-                    .logEvent("refused", reservationId, refused.getRefusal().getDetail());
+                    .setDecision(new DecisionFactory(state, environment)
+                            .createDecision(reservationId, attemptId, refused.getRefusal())));
+            environment.logEvent("refused", reservationId, refused.getRefusal().getDetail());
         }
-        return context.log().append(record);
+        return log.append(record);
     }
 
     void removeOperation(Operation operation) {
@@ -217,7 +265,7 @@ public final class Coordinator implements OriginListener {
 
     /** Returns a time that no other group has, because two racing groups must differ in age. */
     long takeGroupArrivalMs() {
-        long timeMs = context.getTimeMs();
+        long timeMs = environment.getDomainTimeMs();
         lastGroupArrivalMs = Math.abs(timeMs - lastGroupArrivalMs) < MAX_GROUP_ARRIVAL_LEAD_MS
                 ? Math.max(timeMs, lastGroupArrivalMs + 1)
                 : timeMs;
@@ -238,7 +286,7 @@ public final class Coordinator implements OriginListener {
 
     void noteRefusal(Refusal refusal) {
         if (refusal.getReason() == Refusal.Reason.CAPACITY) {
-            fullLinkTimesMs.put(refusal.getLink(), context.getNowMs());
+            fullLinkTimesMs.put(refusal.getLink(), scheduler.getMonotonicMs());
         }
     }
 
@@ -248,7 +296,7 @@ public final class Coordinator implements OriginListener {
         }
         for (String linkId : route.links()) {
             Long timeMs = fullLinkTimesMs.get(linkId);
-            if (timeMs != null && context.getNowMs() - timeMs < FULL_LINK_MEMORY_MS) {
+            if (timeMs != null && scheduler.getMonotonicMs() - timeMs < FULL_LINK_MEMORY_MS) {
                 return false;
             }
         }
@@ -256,7 +304,7 @@ public final class Coordinator implements OriginListener {
     }
 
     void addOperation(Operation operation) {
-        operation.addedMs = context.getNowMs();
+        operation.addedMs = scheduler.getMonotonicMs();
         operationsByReservation.put(operation.reservationKey, operation);
         progressCheck.ensureScheduled();
     }
@@ -270,10 +318,10 @@ public final class Coordinator implements OriginListener {
                             local.attempt().getCustomer(), local.attempt().getRequestId()),
                     local);
         }
-        for (Reservation reservation : List.copyOf(context.state().getOpenReservations())) {
+        for (Reservation reservation : List.copyOf(state.getOpenReservations())) {
             ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
             if (findOperation(key) != null
-                    || context.state().findOpenReservation(key) == null
+                    || state.findOpenReservation(key) == null
                     || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
                 continue;
             }
@@ -297,7 +345,7 @@ public final class Coordinator implements OriginListener {
     /** The credit follows {@code RELEASED}, so a state that has lost only the record after it need not show a release as open. */
     private void finishIfCredited(Completion completion, Reservation reservation) {
         if (reservation.getPhase() == Reservation.Phase.RELEASING
-                && !Objects.requireNonNull(context.log().findSegment(reservation.getAttempt()))
+                && !Objects.requireNonNull(log.findSegment(reservation.getAttempt()))
                         .getCreditPending()) {
             completion.onSignal(
                     Signal.newBuilder().setType(Signal.Type.RELEASED).build());
@@ -306,16 +354,15 @@ public final class Coordinator implements OriginListener {
 
     /** The completion of the replacement starts the release. */
     private boolean awaitsReplacement(Reservation reservation) {
-        Reservation replacement = context.state()
-                .findOpenReservation(
-                        StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getReplacedBy()));
+        Reservation replacement = state.findOpenReservation(
+                StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getReplacedBy()));
         return replacement != null && replacement.getPhase() == Reservation.Phase.COMMITTING;
     }
 
     /** No leader sends {@code COMMIT} for a group before its decision is committed, so the inherited attempts can be aborted. */
     private void restartGroup(Reservation member, Map<ByteString, LocalAttempt> attemptsByReservation) {
         Group group = Objects.requireNonNull(
-                context.log().findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
+                log.findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
         List<Reservation> members = new ArrayList<>();
         for (String requestId : group.getRequestIdsList()) {
             ByteString key = StoreKeys.createReservationKey(member.getCustomer(), requestId);
@@ -324,7 +371,7 @@ public final class Coordinator implements OriginListener {
                 participant.sendFromOrigin(inherited, Signal.Type.ABORT);
             }
             // A restore may have recovered some members and not others.
-            Reservation open = context.state().findOpenReservation(key);
+            Reservation open = state.findOpenReservation(key);
             if (open != null && open.getPhase() == Reservation.Phase.UNDECIDED) {
                 members.add(open);
             }
@@ -333,7 +380,7 @@ public final class Coordinator implements OriginListener {
     }
 
     private boolean checkProgress() {
-        long nowMs = context.getNowMs();
+        long nowMs = scheduler.getMonotonicMs();
         // No timeout is shorter than the resend interval, so the many operations that finish in time are never visited.
         List<Operation> overdue = operationsByReservation.values().stream()
                 .takeWhile(operation -> nowMs - operation.addedMs >= ResendInterval.MIN_MS)

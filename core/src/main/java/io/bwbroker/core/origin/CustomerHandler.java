@@ -1,13 +1,16 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.origin.Calls.Call;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.OpenReservations;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -20,23 +23,33 @@ public final class CustomerHandler {
     /** Stands for the request ID of a quote, which has none. */
     private static final String QUOTE_REQUEST_ID = "quote";
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final BrokerEnvironment environment;
     private final Coordinator coordinator;
     private final RequestResolver resolver;
 
-    public CustomerHandler(LeaderContext context, Coordinator coordinator) {
-        this.context = context;
+    public CustomerHandler(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            BrokerEnvironment environment,
+            Coordinator coordinator) {
+        this.state = state;
+        this.log = log;
+        this.reader = reader;
+        this.environment = environment;
         this.coordinator = coordinator;
-        this.resolver = new RequestResolver(context);
+        this.resolver = coordinator.getResolver();
     }
 
-    public void reserve(String customer, String requestId, ReservationRequest request, Call<Reservation> call) {
+    public void reserve(String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
         Identifiers.checkRequestId("request_id", requestId);
         ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         call.onTimeout(() -> answerPending(key, call));
-        if (RequestSyntax.findReferencedId(normalized) == null
-                && context.store().isResident(key)) {
+        if (RequestSyntax.findReferencedId(normalized) == null && reader.isResident(key)) {
             // The hottest call, so it allocates no continuations.
             startOrJoin(key, customer, requestId, normalized, call);
         } else {
@@ -49,8 +62,12 @@ public final class CustomerHandler {
     }
 
     private void startOrJoin(
-            ByteString key, String customer, String requestId, ReservationRequest request, Call<Reservation> call) {
-        Reservation existing = context.log().findReservation(key);
+            ByteString key,
+            String customer,
+            String requestId,
+            ReservationRequest request,
+            PendingCall<Reservation> call) {
+        Reservation existing = log.findReservation(key);
         if (existing == null) {
             startSetup(key, resolver.resolve(customer, requestId, request), call);
         } else {
@@ -59,12 +76,12 @@ public final class CustomerHandler {
         }
     }
 
-    public void getReservation(String customer, String requestId, Call<Reservation> call) {
+    public void getReservation(String customer, String requestId, PendingCall<Reservation> call) {
         loadCertain(
                 customer, requestId, call, reservation -> call.completeAfterBarrier(new Reply.Success<>(reservation)));
     }
 
-    public void release(String customer, String requestId, Call<Reservation> call) {
+    public void release(String customer, String requestId, PendingCall<Reservation> call) {
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         loadCertain(customer, requestId, call, reservation -> {
             switch (reservation.getPhase()) {
@@ -82,7 +99,7 @@ public final class CustomerHandler {
     }
 
     /** Answers with the reservation as a release would leave it now. */
-    public void quoteRelease(String customer, String requestId, Call<Reservation> call) {
+    public void quoteRelease(String customer, String requestId, PendingCall<Reservation> call) {
         loadCertain(customer, requestId, call, reservation -> {
             if (isPending(reservation) || reservation.getPhase() == Reservation.Phase.REFUSED) {
                 throw new InvalidInputException(
@@ -93,13 +110,13 @@ public final class CustomerHandler {
                     call,
                     () -> call.completeAfterBarrier(new Reply.Success<>(
                             reservation.getPhase() == Reservation.Phase.CONFIRMED
-                                    ? Completion.beginRelease(context, reservation, context.getTimeMs() / 1000)
+                                    ? Completion.beginRelease(log, reservation, environment.getDomainTimeMs() / 1000)
                                             .build()
                                     : reservation)));
         });
     }
 
-    public void quote(String customer, ReservationRequest request, Call<Reservation> call) {
+    public void quote(String customer, ReservationRequest request, PendingCall<Reservation> call) {
         ReservationRequest normalized = RequestSyntax.normalize(request);
         loadReferenced(customer, normalized, call, () -> {
             Reservation reservation = resolver.resolve(customer, QUOTE_REQUEST_ID, normalized);
@@ -121,16 +138,16 @@ public final class CustomerHandler {
         });
     }
 
-    public void awaitReservationListing(String customer, Call<Long> call) {
+    public void awaitReservationListing(String customer, PendingCall<Long> call) {
         Operation uncertain = coordinator.findUncertainCompletion(customer);
         if (uncertain == null) {
-            call.completeAfterBarrier(new Reply.Success<>(context.getTimeMs()));
+            call.completeAfterBarrier(new Reply.Success<>(environment.getDomainTimeMs()));
         } else {
             uncertain.addListener(call, confirmed -> awaitReservationListing(customer, call));
         }
     }
 
-    private void startSetup(ByteString key, Reservation reservation, Call<Reservation> call) {
+    private void startSetup(ByteString key, Reservation reservation, PendingCall<Reservation> call) {
         String customer = reservation.getCustomer();
         String requestId = reservation.getRequestId();
         ReservationRequest request = reservation.getRequest();
@@ -142,14 +159,14 @@ public final class CustomerHandler {
         RequestQueue.Permit permit = coordinator.getFlowControl().admitSetups(call, reservation, 1, retry);
         if (permit != null) {
             Setup setup = new Setup(coordinator, key, reservation, search, permit);
-            context.log().append(LogRecord.newBuilder().setReservation(reservation));
+            log.append(LogRecord.newBuilder().setReservation(reservation));
             setup.addCall(call);
             coordinator.startNegotiation(setup);
         }
     }
 
     /** Returns true if another request is changing what {@code reservation} would, and runs {@code retry} after its outcome. */
-    boolean awaitOtherChange(Reservation reservation, Call<?> call, Runnable retry) {
+    boolean awaitOtherChange(Reservation reservation, PendingCall<?> call, Runnable retry) {
         for (ByteString changedKey : OpenReservations.listChangedKeys(reservation)) {
             Operation other = findUndecidedChange(changedKey);
             if (other != null) {
@@ -161,14 +178,14 @@ public final class CustomerHandler {
     }
 
     private @Nullable Operation findUndecidedChange(ByteString key) {
-        ByteString changeKey = context.state().findUndecidedChange(key);
+        ByteString changeKey = state.findUndecidedChange(key);
         return changeKey == null ? null : coordinator.findOperation(changeKey);
     }
 
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */
-    private void awaitOutcome(ByteString key, Call<Reservation> call) {
+    private void awaitOutcome(ByteString key, PendingCall<Reservation> call) {
         Reservation reservation = getExisting(key);
-        context.log().getOpenEntry().afterCommit(() -> {
+        log.getOpenEntry().runWhenDurable(() -> {
             if (!isPending(reservation)) {
                 call.succeed(reservation);
             } else if (isPending(getExisting(key))) {
@@ -180,14 +197,14 @@ public final class CustomerHandler {
     }
 
     /** Rule 7: the request is committed before the client sees it as pending. */
-    private void answerPending(ByteString key, Call<Reservation> call) {
-        Reservation reservation = context.state().findOpenReservation(key);
+    private void answerPending(ByteString key, PendingCall<Reservation> call) {
+        Reservation reservation = state.findOpenReservation(key);
         if (reservation != null && findUncertainCompletion(key) == null) {
             call.completeAfterBarrier(new Reply.Success<>(reservation));
         }
     }
 
-    private void startRelease(ByteString key, Call<Reservation> call) {
+    private void startRelease(ByteString key, PendingCall<Reservation> call) {
         Reservation reservation = getExisting(key);
         Operation replacement = findUndecidedChange(key);
         if (replacement != null
@@ -201,14 +218,14 @@ public final class CustomerHandler {
         if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
             coordinator.startCompletion(
                     key,
-                    Completion.beginRelease(context, reservation, context.getTimeMs() / 1000)
+                    Completion.beginRelease(log, reservation, environment.getDomainTimeMs() / 1000)
                             .build(),
                     false);
         }
         awaitRelease(key, call);
     }
 
-    private void awaitRelease(ByteString key, Call<Reservation> call) {
+    private void awaitRelease(ByteString key, PendingCall<Reservation> call) {
         Operation operation = coordinator.findOperation(key);
         if (operation == null) {
             call.completeAfterBarrier(new Reply.Success<>(getExisting(key)));
@@ -219,11 +236,12 @@ public final class CustomerHandler {
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */
-    private void loadCertain(String customer, String requestId, Call<Reservation> call, Consumer<Reservation> handler) {
+    private void loadCertain(
+            String customer, String requestId, PendingCall<Reservation> call, Consumer<Reservation> handler) {
         Identifiers.checkRequestId("request_id", requestId);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         load(key, call, () -> {
-            Reservation reservation = context.log().findReservation(key);
+            Reservation reservation = log.findReservation(key);
             Operation uncertain = findUncertainCompletion(key);
             if (reservation == null) {
                 throw new InvalidInputException(
@@ -244,7 +262,8 @@ public final class CustomerHandler {
                 : null;
     }
 
-    private void loadReferenced(String customer, ReservationRequest request, Call<Reservation> call, Runnable handler) {
+    private void loadReferenced(
+            String customer, ReservationRequest request, PendingCall<Reservation> call, Runnable handler) {
         String referencedId = RequestSyntax.findReferencedId(request);
         if (referencedId == null) {
             handler.run();
@@ -254,12 +273,12 @@ public final class CustomerHandler {
     }
 
     /** Runs {@code handler} once reading {@code key} does not block. */
-    void load(ByteString key, Call<?> call, Runnable handler) {
-        context.runWhenResident(key, () -> call.runHandler(handler));
+    void load(ByteString key, PendingCall<?> call, Runnable handler) {
+        reader.runWhenResident(key, () -> call.runHandler(handler));
     }
 
     private Reservation getExisting(ByteString key) {
-        return Objects.requireNonNull(context.log().findReservation(key), "a reservation has disappeared");
+        return Objects.requireNonNull(log.findReservation(key), "a reservation has disappeared");
     }
 
     private static boolean isPending(Reservation reservation) {

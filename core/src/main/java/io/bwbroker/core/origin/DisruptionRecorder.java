@@ -3,9 +3,14 @@ package io.bwbroker.core.origin;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -18,24 +23,40 @@ public final class DisruptionRecorder {
     /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
     private static final long MAX_BACKDATING_S = 86_400;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final ClockGuard clockGuard;
+    private final BrokerEnvironment environment;
     private final Coordinator coordinator;
     private final Rerouter rerouter;
 
     /** Nothing is rerouted while {@code operating} is false. */
-    public DisruptionRecorder(LeaderContext context, Coordinator coordinator, BooleanSupplier operating) {
-        this.context = context;
+    public DisruptionRecorder(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            Coordinator coordinator,
+            BooleanSupplier operating) {
+        this.state = state;
+        this.log = log;
+        this.reader = reader;
+        this.clockGuard = clockGuard;
+        this.environment = environment;
         this.coordinator = coordinator;
-        this.rerouter = new Rerouter(context, coordinator, operating);
+        this.rerouter = new Rerouter(state, log, reader, scheduler, clockGuard, environment, coordinator, operating);
     }
 
     /** {@code onRecorded} runs once nothing remains to be done about the notice. If it does not, the notice must be repeated. */
     public void recordDisruption(LocalAttempt local, Disruption disruption, Runnable onRecorded) {
         ByteString key = StoreKeys.createReservationKey(
                 local.attempt().getCustomer(), local.attempt().getRequestId());
-        Runnable answer = () -> context.log().getOpenEntry().afterCommit(onRecorded);
-        context.runWhenResident(key, () -> {
-            Reservation reservation = context.log().findReservation(key);
+        Runnable answer = () -> log.getOpenEntry().runWhenDurable(onRecorded);
+        reader.runWhenResident(key, () -> {
+            Reservation reservation = log.findReservation(key);
             if (reservation != null && reservation.getPhase() == Reservation.Phase.UNDECIDED) {
                 return;
             }
@@ -56,11 +77,10 @@ public final class DisruptionRecorder {
         boolean abandoned = reservation.getPhase() == Reservation.Phase.COMMITTING
                 && !disruption.getWrittenOffDomain().isEmpty();
         if (!abandoned
-                && (reservation.getPhase() != Reservation.Phase.CONFIRMED
-                        || context.state().findUndecidedChange(key) != null)) {
+                && (reservation.getPhase() != Reservation.Phase.CONFIRMED || state.findUndecidedChange(key) != null)) {
             return;
         }
-        long nowS = context.getTimeMs() / 1000;
+        long nowS = environment.getDomainTimeMs() / 1000;
         Reservation terminated = reservation.toBuilder()
                 .setNeverConfirmed(abandoned)
                 .addDisruptions(
@@ -72,7 +92,7 @@ public final class DisruptionRecorder {
                 .build();
         coordinator
                 .startCompletion(
-                        key, Completion.beginRelease(context, terminated, nowS).build(), false)
+                        key, Completion.beginRelease(log, terminated, nowS).build(), false)
                 .addContinuation(answer);
         if (abandoned && reservation.getRequest().hasReplaces()) {
             // The release of the replaced reservation has waited for this commit.
@@ -109,7 +129,7 @@ public final class DisruptionRecorder {
                 .clearDisruptions()
                 .addAllDisruptions(disruptions)
                 .build();
-        context.log().append(record.setReservation(impaired));
+        log.append(record.setReservation(impaired));
         if (index < 0) {
             rerouter.add(key, impaired);
         }
@@ -117,7 +137,7 @@ public final class DisruptionRecorder {
 
     private Disruption boundStart(Disruption disruption) {
         return disruption.toBuilder()
-                .setStartS(Math.max(disruption.getStartS(), context.clockGuard().getPastEndS() - MAX_BACKDATING_S))
+                .setStartS(Math.max(disruption.getStartS(), clockGuard.getPastEndS() - MAX_BACKDATING_S))
                 .build();
     }
 

@@ -1,7 +1,9 @@
 package io.bwbroker.core.origin;
 
-import io.bwbroker.core.origin.Calls.Call;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Reservation;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,20 +16,25 @@ final class FlowControl {
     /** Quotes have this fraction of the largest window of setups. */
     private static final int QUOTE_WINDOW_DIVISOR = 4;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final Scheduler scheduler;
+    private final BrokerOptions options;
     private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
     private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
     private int activeCount;
 
-    FlowControl(LeaderContext context) {
-        this.context = context;
+    FlowControl(DomainState state, Scheduler scheduler, BrokerOptions options) {
+        this.state = state;
+        this.scheduler = scheduler;
+        this.options = options;
     }
 
     /**
      * Returns a permit for {@code weight} setups, which the caller releases. Otherwise it returns null, and either sheds
      * {@code call} or runs {@code retry} when its turn has come. A second call of this method then returns the permit.
      */
-    RequestQueue.@Nullable Permit admitSetups(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+    RequestQueue.@Nullable Permit admitSetups(
+            PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
         RequestQueue.Permit permit = call.takePermit();
         return permit != null
                 ? permit
@@ -35,7 +42,8 @@ final class FlowControl {
     }
 
     /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
-    RequestQueue.@Nullable Permit admitQuotes(Call<?> call, Reservation reservation, int weight, Runnable retry) {
+    RequestQueue.@Nullable Permit admitQuotes(
+            PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
         RequestQueue.Permit permit = call.takePermit();
         if (permit == null) {
             permit = getQuoteQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
@@ -62,21 +70,21 @@ final class FlowControl {
     private RequestQueue getSetupQueue(String destination) {
         RequestQueue queue = setupQueuesByDestination.get(destination);
         if (queue == null) {
-            queue = new RequestQueue(context, this, context.options().shedThreshold(), null);
+            queue = new RequestQueue(scheduler, this, options.shedThreshold(), null);
             setupQueuesByDestination.put(destination, queue);
         }
         return queue;
     }
 
     private RequestQueue getQuoteQueue(String destination) {
-        int maxWindowSize = Math.ceilDiv(context.options().shedThreshold(), QUOTE_WINDOW_DIVISOR);
+        int maxWindowSize = Math.ceilDiv(options.shedThreshold(), QUOTE_WINDOW_DIVISOR);
         return quoteQueuesByDestination.computeIfAbsent(
-                destination, _ -> new RequestQueue(context, this, maxWindowSize, getSetupQueue(destination)));
+                destination, _ -> new RequestQueue(scheduler, this, maxWindowSize, getSetupQueue(destination)));
     }
 
     /** The site of a recorded request may have left the directory. */
     private String findDestination(Reservation reservation) {
-        String domain = context.getConfig().getTopology().findSiteDomain(reservation.getDestination());
-        return domain == null ? context.domainId() : domain;
+        String domain = state.getConfig().getTopology().findSiteDomain(reservation.getDestination());
+        return domain == null ? state.getDomainId() : domain;
     }
 }

@@ -6,8 +6,10 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.origin.Calls.Call;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;
@@ -25,12 +27,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls about groups of reservations. */
-public record GroupHandler(LeaderContext context, Coordinator coordinator, CustomerHandler customers) {
+public record GroupHandler(
+        DomainState state, LeaderLog log, StoreReader reader, Coordinator coordinator, CustomerHandler customers) {
     private static final int MAX_BACKUP_DEPTH = 4;
 
     /** {@code requests} are by request ID, in the order of the body. */
     public void reserve(
-            String customer, String groupId, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
+            String customer, String groupId, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
         Identifiers.checkRequestId("group_id", groupId);
         InvalidInputException.checkRange("number of reservations", requests.size(), 1, Limits.MAX_GROUP_SIZE);
         Map<String, ReservationRequest> normalized = new LinkedHashMap<>();
@@ -47,7 +50,7 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         loadAndStart(group, normalized, call);
     }
 
-    private void loadAndStart(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
+    private void loadAndStart(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
         List<ByteString> keys = new ArrayList<>(listMemberKeys(group));
         keys.add(createKey(group));
         requests.values().stream()
@@ -57,11 +60,11 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         loadKeys(keys.iterator(), call, () -> startOrJoin(group, requests, call));
     }
 
-    public void getGroup(String customer, String groupId, Call<GroupStatus> call) {
+    public void getGroup(String customer, String groupId, PendingCall<GroupStatus> call) {
         Identifiers.checkRequestId("group_id", groupId);
         ByteString key = StoreKeys.createGroupKey(customer, groupId);
         customers.load(key, call, () -> {
-            Group group = context.log().findGroup(key);
+            Group group = log.findGroup(key);
             if (group == null) {
                 throw new InvalidInputException(
                         Reply.Kind.NOT_FOUND, "group_id", "this origin has no group " + groupId);
@@ -73,8 +76,8 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         });
     }
 
-    private void startOrJoin(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
-        Group stored = context.log().findGroup(createKey(group));
+    private void startOrJoin(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+        Group stored = log.findGroup(createKey(group));
         List<Reservation> existing = listMembers(group);
         if (stored == null && existing.isEmpty()) {
             startGroup(group, requests, call);
@@ -98,13 +101,13 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         }
         if (stored == null) {
             // A restore recovers the members, but not the list of them.
-            context.log().append(LogRecord.newBuilder().setGroup(group));
+            log.append(LogRecord.newBuilder().setGroup(group));
         }
         answerAfter(group, this::findPendingOperation, call);
     }
 
-    private void startGroup(Group group, Map<String, ReservationRequest> requests, Call<GroupStatus> call) {
-        RequestResolver resolver = new RequestResolver(context);
+    private void startGroup(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+        RequestResolver resolver = coordinator.getResolver();
         List<Reservation> members = new ArrayList<>();
         requests.forEach((requestId, request) -> runForMember(
                 requestId,
@@ -123,10 +126,9 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
                 .getFlowControl()
                 .admitSetups(call, members.getFirst(), members.size(), () -> loadAndStart(group, requests, call));
         if (permit != null) {
-            context.log().appendAtomically(() -> {
-                context.log().append(LogRecord.newBuilder().setGroup(group));
-                members.forEach(
-                        member -> context.log().append(LogRecord.newBuilder().setReservation(member)));
+            log.appendAtomically(() -> {
+                log.append(LogRecord.newBuilder().setGroup(group));
+                members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member)));
             });
             new GroupSetup(coordinator, members, permit).start(call.getAgeMs());
             answerAfter(group, this::findPendingOperation, call);
@@ -138,9 +140,8 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         if (!member.getRequest().hasReplaces()) {
             return member;
         }
-        Reservation old = Objects.requireNonNull(context.log()
-                .findReservation(StoreKeys.createReservationKey(
-                        member.getCustomer(), member.getRequest().getReplaces())));
+        Reservation old = Objects.requireNonNull(log.findReservation(StoreKeys.createReservationKey(
+                member.getCustomer(), member.getRequest().getReplaces())));
         String rootId = coordinator.getRelations().findRoot(old).getRequestId();
         return members.stream()
                 .filter(other ->
@@ -160,9 +161,9 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
         }
         Reservation primary = member;
         for (int depth = 0; depth <= MAX_BACKUP_DEPTH; depth++) {
-            int index = GroupSetup.findPrimaryIndex(context, primary, members);
+            int index = GroupSetup.findPrimaryIndex(coordinator.getRelations(), primary, members);
             if (index < 0) {
-                RequestResolver resolver = new RequestResolver(context);
+                RequestResolver resolver = coordinator.getResolver();
                 resolver.createRouteSearch(member, primary == member ? resolver.findPrimaryRoute(member) : null, false);
                 return;
             }
@@ -174,7 +175,7 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
 
     /** Answers once {@code findOperation} returns null for every member. */
     private void answerAfter(
-            Group group, Function<ByteString, @Nullable Operation> findOperation, Call<GroupStatus> call) {
+            Group group, Function<ByteString, @Nullable Operation> findOperation, PendingCall<GroupStatus> call) {
         for (ByteString key : listMemberKeys(group).reversed()) {
             Operation operation = findOperation.apply(key);
             if (operation != null) {
@@ -188,29 +189,29 @@ public record GroupHandler(LeaderContext context, Coordinator coordinator, Custo
                 .build()));
     }
 
-    private void answerPending(Group group, Call<GroupStatus> call) {
-        if (context.log().findGroup(createKey(group)) != null) {
+    private void answerPending(Group group, PendingCall<GroupStatus> call) {
+        if (log.findGroup(createKey(group)) != null) {
             answerAfter(group, customers::findUncertainCompletion, call);
         }
     }
 
     private @Nullable Operation findPendingOperation(ByteString key) {
-        Reservation open = context.state().findOpenReservation(key);
+        Reservation open = state.findOpenReservation(key);
         return open == null || open.getPhase() == Reservation.Phase.RELEASING ? null : coordinator.findOperation(key);
     }
 
     private List<Reservation> listMembers(Group group) {
         return listMemberKeys(group).stream()
-                .map(context.log()::findReservation)
+                .map(log::findReservation)
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    private void loadKeys(Iterator<ByteString> keys, Call<GroupStatus> call, Runnable handler) {
+    private void loadKeys(Iterator<ByteString> keys, PendingCall<GroupStatus> call, Runnable handler) {
         while (keys.hasNext()) {
             ByteString key = keys.next();
-            if (!context.store().isResident(key)) {
-                context.prefetch(key, () -> loadKeys(keys, call, handler));
+            if (!reader.isResident(key)) {
+                reader.prefetch(key, () -> loadKeys(keys, call, handler));
                 return;
             }
         }

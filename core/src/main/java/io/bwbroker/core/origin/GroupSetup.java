@@ -8,7 +8,6 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
@@ -146,7 +145,7 @@ final class GroupSetup {
     }
 
     private final Coordinator coordinator;
-    private final LeaderContext context;
+
     private final RequestQueue.Permit permit;
     /** In the order in which they are held. */
     private final List<Member> members = new ArrayList<>();
@@ -161,13 +160,13 @@ final class GroupSetup {
     GroupSetup(Coordinator coordinator, List<Reservation> reservations, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
         this.permit = permit;
-        this.context = coordinator.getContext();
-        this.startMs = context.getNowMs();
+
+        this.startMs = coordinator.getMonotonicMs();
         long arrivalMs = coordinator.takeGroupArrivalMs();
         reservations.forEach(reservation -> members.add(
                 new Member(reservation.toBuilder().setArrivalMs(arrivalMs).build())));
         for (Member member : members) {
-            int primaryIndex = findPrimaryIndex(context, member.reservation, reservations);
+            int primaryIndex = findPrimaryIndex(coordinator.getRelations(), member.reservation, reservations);
             if (primaryIndex >= 0) {
                 member.primary = members.get(primaryIndex);
                 member.primary.hasBackup = true;
@@ -176,16 +175,17 @@ final class GroupSetup {
     }
 
     /** Returns the index of the member that is, or replaces, the reservation that {@code backup} is diverse from, or -1. */
-    static int findPrimaryIndex(LeaderContext context, Reservation backup, List<Reservation> members) {
+    static int findPrimaryIndex(Relations relations, Reservation backup, List<Reservation> members) {
         ReservationRequest request = Requests.getEffective(backup);
         if (!request.hasDiverseFrom()) {
             return -1;
         }
-        Reservation booked = context.log()
+        Reservation booked = relations
+                .log()
                 .findReservation(StoreKeys.createReservationKey(backup.getCustomer(), request.getDiverseFrom()));
         String primaryId = booked == null
                 ? request.getDiverseFrom()
-                : new Relations(context).findSuccessor(booked).getRequestId();
+                : relations.findSuccessor(booked).getRequestId();
         return Iterables.indexOf(
                 members,
                 member -> member.getRequestId().equals(primaryId)
@@ -201,7 +201,7 @@ final class GroupSetup {
     }
 
     private void startRound() {
-        roundStartMs = context.getNowMs();
+        roundStartMs = coordinator.getMonotonicMs();
         advance();
     }
 
@@ -220,7 +220,7 @@ final class GroupSetup {
     }
 
     private void startMember(Member member) {
-        RequestResolver resolver = new RequestResolver(context);
+        RequestResolver resolver = coordinator.getResolver();
         try {
             Route primaryRoute = member.primary == null
                     ? resolver.findPrimaryRoute(member.reservation)
@@ -241,13 +241,15 @@ final class GroupSetup {
         return attempt != null
                 && attempt.getLinksList().contains(linkId)
                 && member.reservation.getPathCount() == 0
-                && context.getConfig()
+                && coordinator
+                                .getState()
+                                .getConfig()
                                 .getRouter()
                                 .findRoute(
                                         attempt.getDomainsList().getLast(),
                                         Exclusions.NONE.withLink(linkId),
                                         _ -> true,
-                                        context.environment().getRandom())
+                                        coordinator.getEnvironment().getRandom())
                         != null;
     }
 
@@ -270,7 +272,7 @@ final class GroupSetup {
     }
 
     private void restartAfterBackoff(Member cause) {
-        long nowMs = context.getNowMs();
+        long nowMs = coordinator.getMonotonicMs();
 
         abortMembers();
         // Only the member that met the race goes first, so that the group holds nothing until that race is over.
@@ -279,12 +281,16 @@ final class GroupSetup {
         }
         long windowMs = Math.min(MAX_BACKOFF_WINDOW_MS, Math.max(MIN_BACKOFF_MS, nowMs - roundStartMs) * roundCount);
         int round = roundCount;
-        context.scheduler()
-                .schedule(MIN_BACKOFF_MS + context.environment().getRandom().nextLong(windowMs), () -> {
-                    if (round == roundCount) {
-                        startRound();
-                    }
-                });
+        coordinator
+                .getScheduler()
+                .schedule(
+                        MIN_BACKOFF_MS
+                                + coordinator.getEnvironment().getRandom().nextLong(windowMs),
+                        () -> {
+                            if (round == roundCount) {
+                                startRound();
+                            }
+                        });
     }
 
     private void abortMembers() {
@@ -325,16 +331,17 @@ final class GroupSetup {
             return;
         }
         roundCount++;
-        context.log()
+        coordinator
+                .getLog()
                 // A root is decided before the extensions that it lists.
                 .appendAtomically(() -> members.stream()
                         .sorted(Comparator.comparing(
                                 member -> !member.reservation.getRootRequestId().isEmpty()))
                         .forEach(member -> {
                             Vote vote = Objects.requireNonNull(member.vote);
-                            coordinator.decide(member, vote.local, vote.offers, vote.accepted);
+                            coordinator.decideAttempt(member, vote.local, vote.offers, vote.accepted);
                         }));
-        context.log().afterAppendedRecords(permit::release);
+        coordinator.getLog().runWhenAllDurable(permit::release);
     }
 
     private void refuseByOrigin(Member member, Refusal.Reason reason, String detail) {
@@ -352,15 +359,16 @@ final class GroupSetup {
                 .setReason(Refusal.Reason.POLICY)
                 .setRule(Limits.GROUP_RULE)
                 .setDetail("the group was refused because " + refused.getRequestId() + " was");
-        context.log()
+        coordinator
+                .getLog()
                 .appendAtomically(() -> members.forEach(member -> {
                     Reservation outcome =
                             member == cause ? refused : coordinator.createRefused(member.reservation, refusal);
                     coordinator.removeOperation(member);
                     coordinator
                             .appendRefusal(outcome, member != cause || byOrigin)
-                            .afterCommit(() -> member.notifyListeners(outcome));
+                            .runWhenDurable(() -> member.notifyListeners(outcome));
                 }));
-        context.log().afterAppendedRecords(permit::release);
+        coordinator.getLog().runWhenAllDurable(permit::release);
     }
 }

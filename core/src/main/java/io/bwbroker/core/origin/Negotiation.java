@@ -7,7 +7,6 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReplacementProofs;
-import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Disruption;
@@ -40,7 +39,7 @@ abstract class Negotiation extends Operation {
     private static final int MAX_EARLIER_REFUSALS = 16;
 
     final Coordinator coordinator;
-    final LeaderContext context;
+
     final Reservation reservation;
     final RequestQueue.Permit permit;
     private final RouteSearch search;
@@ -81,11 +80,11 @@ abstract class Negotiation extends Operation {
             RequestQueue.Permit permit) {
         super(reservationKey);
         this.coordinator = coordinator;
-        this.context = coordinator.getContext();
+
         this.reservation = reservation;
         this.search = search;
         this.permit = permit;
-        this.startMs = context.getNowMs();
+        this.startMs = coordinator.getMonotonicMs();
         this.route = coordinator.getLocalRoute();
     }
 
@@ -119,7 +118,7 @@ abstract class Negotiation extends Operation {
 
     final void start() {
         if (reservation.getRequest().hasReplaces()) {
-            replacedSegment = new RequestResolver(context).findReplacedSegment(reservation);
+            replacedSegment = coordinator.getResolver().findReplacedSegment(reservation);
             if (replacedSegment == null) {
                 refuse(
                         createRefusal(
@@ -194,16 +193,16 @@ abstract class Negotiation extends Operation {
     final void sendQuote() {
         if (quoteAttempt == null) {
             quoteAttempt = createAttempt();
-            quoteStartMs = context.getNowMs();
+            quoteStartMs = coordinator.getMonotonicMs();
         }
-        quoteSendMs = context.getNowMs();
+        quoteSendMs = coordinator.getMonotonicMs();
         coordinator.getParticipant().sendFromOrigin(quoteAttempt, Signal.Type.QUOTE);
     }
 
     /** Returns a new attempt on the current route, whose signals come to this operation. */
     final LocalAttempt createAttempt() {
         Attempt attempt = Attempt.newBuilder()
-                .setTerm(context.term())
+                .setTerm(coordinator.getLog().getTerm())
                 .setSequence(coordinator.takeSequence())
                 .addAllDomains(route.domains())
                 .addAllLinks(route.links())
@@ -254,7 +253,7 @@ abstract class Negotiation extends Operation {
 
     /** Reports that the current route has answered a signal that was sent at these two times. */
     final void recordRoundTrip(long firstSendMs, long lastSendMs) {
-        long nowMs = context.getNowMs();
+        long nowMs = coordinator.getMonotonicMs();
         permit.recordRoundTrip(route, nowMs - firstSendMs);
         // Counting from the first send would lengthen the interval with every lost signal.
         coordinator.recordRoundTrip(nowMs - lastSendMs);
@@ -294,7 +293,7 @@ abstract class Negotiation extends Operation {
     /** Runs {@code action} after {@code delayMs}, in place of any earlier timer. */
     final void setTimer(long delayMs, Runnable action) {
         int generation = ++timerGeneration;
-        context.scheduler().schedule(delayMs, () -> {
+        coordinator.getScheduler().schedule(delayMs, () -> {
             if (generation == timerGeneration) {
                 action.run();
             }
@@ -319,7 +318,7 @@ abstract class Negotiation extends Operation {
     private List<Disruption> listReplacedDisruptions() {
         ByteString key = StoreKeys.createReservationKey(
                 reservation.getCustomer(), reservation.getRequest().getReplaces());
-        return Objects.requireNonNull(context.log().findReservation(key)).getDisruptionsList();
+        return Objects.requireNonNull(coordinator.getLog().findReservation(key)).getDisruptionsList();
     }
 
     private Refusal createTimeoutRefusal(long ageMs) {
@@ -375,7 +374,7 @@ abstract class Negotiation extends Operation {
         boolean longSearch = search.getRefusalCount() >= MAX_UNQUOTED_REFUSALS;
         quotesFirst |= longSearch;
         if (longSearch
-                && refusal.getDomain().equals(context.domainId())
+                && refusal.getDomain().equals(coordinator.getState().getDomainId())
                 && refusal.getReason() != Refusal.Reason.PRICE) {
             // This domain's own refusals need no I/O, so the search would otherwise never yield the state thread.
             setTimer(1, () -> followSelection(selection, false));
@@ -468,7 +467,7 @@ abstract class Negotiation extends Operation {
     private Refusal createRefusal(Refusal.Reason reason, String detail) {
         return Refusal.newBuilder()
                 .setReason(reason)
-                .setDomain(context.domainId())
+                .setDomain(coordinator.getState().getDomainId())
                 .setDetail(detail)
                 .build();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Work that the origin drives to its end for one reservation, and the calls that wait for that. */
 abstract class Operation {
-    private record Waiter(Calls.@Nullable Call<?> call, Consumer<Reservation> listener) {
+    private record Waiter(PendingCalls.@Nullable PendingCall<?> call, Consumer<Reservation> listener) {
         boolean isWaiting() {
             return call == null || call.isOpen();
         }
@@ -33,12 +33,12 @@ abstract class Operation {
     abstract void checkProgress(long nowMs);
 
     /** Answers {@code call} with the reservation when the operation ends, if it is still open then. */
-    final void addCall(Calls.Call<Reservation> call) {
+    final void addCall(PendingCalls.PendingCall<Reservation> call) {
         addListener(call, call::succeed);
     }
 
     /** Runs {@code listener} when the operation ends, unless {@code call} has been answered. */
-    final void addListener(Calls.Call<?> call, Consumer<Reservation> listener) {
+    final void addListener(PendingCalls.PendingCall<?> call, Consumer<Reservation> listener) {
         if (!waiters.isEmpty()) {
             waiters.removeIf(waiter -> !waiter.isWaiting());
         }

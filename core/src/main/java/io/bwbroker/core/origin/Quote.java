@@ -77,6 +77,6 @@ final class Quote extends Negotiation {
 
     private void finish(Reservation result) {
         coordinator.removeOperation(this);
-        context.log().getOpenEntry().afterCommit(() -> notifyListeners(result));
+        coordinator.getLog().getOpenEntry().runWhenDurable(() -> notifyListeners(result));
     }
 }

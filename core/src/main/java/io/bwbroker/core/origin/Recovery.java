@@ -24,12 +24,12 @@ final class Recovery extends Operation {
         this.coordinator = coordinator;
         this.reservation = reservation;
         this.local = local;
-        this.startMs = coordinator.getContext().getNowMs();
+        this.startMs = coordinator.getMonotonicMs();
         coordinator.registerAttempt(local, this);
     }
 
     void send() {
-        lastSendMs = coordinator.getContext().getNowMs();
+        lastSendMs = coordinator.getMonotonicMs();
         coordinator.getParticipant().sendFromOrigin(local, Signal.Type.RECOVER);
     }
 
@@ -39,7 +39,7 @@ final class Recovery extends Operation {
         if (signal.getType() == Signal.Type.HELD && Offers.isWithinPriceLimit(reservation, offers)) {
             Attempt attempt = local.attempt();
             Reservation.Builder routed = reservation.toBuilder().clearPath().addAllPath(attempt.getLinksList());
-            coordinator.decide(this, local, offers, Offers.addPrices(routed, attempt.getDomainsList(), offers));
+            coordinator.decideAttempt(this, local, offers, Offers.addPrices(routed, attempt.getDomainsList(), offers));
         } else if (signal.getType() == Signal.Type.HELD || signal.getType() == Signal.Type.REFUSED) {
             coordinator.unregisterAttempt(local);
             coordinator.removeOperation(this);

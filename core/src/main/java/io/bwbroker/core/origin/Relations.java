@@ -5,7 +5,8 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
@@ -21,7 +22,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the references between reservations, in the same record as the change that affects them. */
-record Relations(LeaderContext context) {
+record Relations(DomainState state, LeaderLog log) {
     /** Of the extensions and of the backups of one reservation, and of its successive replacements. */
     static final int MAX_COUNT = 256;
 
@@ -44,7 +45,7 @@ record Relations(LeaderContext context) {
                 : null;
         Reservation result = reservation;
         if (old != null && old.getPhase() == Reservation.Phase.CONFIRMED) {
-            Reservation releasing = Completion.beginRelease(context, old, reservation.getArrivalMs() / 1000)
+            Reservation releasing = Completion.beginRelease(log, old, reservation.getArrivalMs() / 1000)
                     .setReplacedBy(reservation.getRequestId())
                     .build();
             updateLists(releasing, changes);
@@ -157,8 +158,7 @@ record Relations(LeaderContext context) {
         }
         // One that another member of the group replaces does follow.
         unfitIds.removeIf(requestId ->
-                context.state().findUndecidedChange(StoreKeys.createReservationKey(old.getCustomer(), requestId))
-                        != null);
+                state.findUndecidedChange(StoreKeys.createReservationKey(old.getCustomer(), requestId)) != null);
         return result.addAllLeftBehind(unfitIds).build();
     }
 
@@ -182,6 +182,6 @@ record Relations(LeaderContext context) {
     private @Nullable Reservation find(Reservation related, String requestId) {
         return requestId.isEmpty()
                 ? null
-                : context.log().findReservation(StoreKeys.createReservationKey(related.getCustomer(), requestId));
+                : log.findReservation(StoreKeys.createReservationKey(related.getCustomer(), requestId));
     }
 }

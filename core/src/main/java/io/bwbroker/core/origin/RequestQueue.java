@@ -2,8 +2,8 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.routing.Route;
-import io.bwbroker.core.origin.Calls.Call;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -39,12 +39,12 @@ final class RequestQueue {
 
         /** Records any signal from the path. */
         void recordSignal() {
-            lastProgressMs = context.getNowMs();
+            lastProgressMs = scheduler.getMonotonicMs();
             scheduleDrain();
         }
 
         void recordRoundTrip(Route route, long roundTripMs) {
-            window.recordRoundTrip(route, roundTripMs, activeCount, context.getNowMs());
+            window.recordRoundTrip(route, roundTripMs, activeCount, scheduler.getMonotonicMs());
         }
 
         void recordOverload() {
@@ -72,11 +72,11 @@ final class RequestQueue {
     /** A call in the queue. */
     final class Waiter {
         private final Share share;
-        private final Call<?> call;
+        private final PendingCall<?> call;
         private final int weight;
         private final Runnable retry;
 
-        private Waiter(Share share, Call<?> call, int weight, Runnable retry) {
+        private Waiter(Share share, PendingCall<?> call, int weight, Runnable retry) {
             this.share = share;
             this.call = call;
             this.weight = weight;
@@ -112,7 +112,7 @@ final class RequestQueue {
         }
     }
 
-    private final LeaderContext context;
+    private final Scheduler scheduler;
     private final FlowControl control;
     private final int maxWindowSize;
     private final @Nullable RequestQueue priorityQueue;
@@ -129,8 +129,8 @@ final class RequestQueue {
     private boolean drainScheduled;
 
     /** While requests wait in {@code priorityQueue}, each customer has only one active request here. */
-    RequestQueue(LeaderContext context, FlowControl control, int maxWindowSize, @Nullable RequestQueue priorityQueue) {
-        this.context = context;
+    RequestQueue(Scheduler scheduler, FlowControl control, int maxWindowSize, @Nullable RequestQueue priorityQueue) {
+        this.scheduler = scheduler;
         this.control = control;
         this.maxWindowSize = maxWindowSize;
         this.priorityQueue = priorityQueue;
@@ -139,7 +139,7 @@ final class RequestQueue {
 
     /** Returns a permit, or null after it has queued or shed {@code call}. */
     @Nullable
-    Permit admit(Call<?> call, String customer, int weight, Runnable retry) {
+    Permit admit(PendingCall<?> call, String customer, int weight, Runnable retry) {
         Share share = getShare(customer);
         if (share.waiters.isEmpty() && canStart(share)) {
             return createPermit(share, weight);
@@ -162,14 +162,14 @@ final class RequestQueue {
 
     private Permit createPermit(Share share, int weight) {
         if (activeCount == 0) {
-            lastProgressMs = context.getNowMs();
+            lastProgressMs = scheduler.getMonotonicMs();
         }
         share.addCounts(weight, 0);
         return new Permit(share, weight);
     }
 
     private Share getShare(String customer) {
-        if (customerCount == 0 && context.getNowMs() - lastProgressMs > IDLE_TIMEOUT_MS) {
+        if (customerCount == 0 && scheduler.getMonotonicMs() - lastProgressMs > IDLE_TIMEOUT_MS) {
             window = new CongestionWindow(maxWindowSize);
             sharesByCustomer.clear();
         }
@@ -185,8 +185,8 @@ final class RequestQueue {
         if (share.ownActiveCount == 0 || (control.isBelowMinConcurrency() && activeCount < maxWindowSize)) {
             return true;
         }
-        boolean stalled =
-                share.ownActiveCount >= MIN_STALLED_COUNT && context.getNowMs() - lastProgressMs > window.getTargetMs();
+        boolean stalled = share.ownActiveCount >= MIN_STALLED_COUNT
+                && scheduler.getMonotonicMs() - lastProgressMs > window.getTargetMs();
         return !stalled
                 && (priorityQueue == null || priorityQueue.waitingShares.isEmpty())
                 && (activeCount < window.getSize() || share.ownActiveCount < window.getSize() / customerCount);
@@ -195,7 +195,7 @@ final class RequestQueue {
     private void scheduleDrain() {
         if (!drainScheduled && !waitingShares.isEmpty()) {
             drainScheduled = true;
-            context.scheduler().enqueue(this::drain);
+            scheduler.enqueue(this::drain);
         }
     }
 
@@ -204,7 +204,7 @@ final class RequestQueue {
         for (Share share = findNextShare(); share != null && canStart(share); share = findNextShare()) {
             waitingShares.addLast(share);
             Waiter waiter = share.waiters.getFirst();
-            Call<?> call = waiter.call;
+            PendingCall<?> call = waiter.call;
             if (call.getAgeMs() >= MAX_WAIT_MS) {
                 call.fail(Reply.Kind.OVERLOADED, OVERLOAD_DETAIL);
             } else {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -8,7 +9,8 @@ import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -19,13 +21,13 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
-record RequestResolver(LeaderContext context) {
+record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment environment) {
     private static final long MAX_PAST_START_S = 15 * 60;
     private static final int MAX_YEARS_AHEAD = 2;
 
     /** {@code request} is normalized. The path of the result is set if the origin may not choose one. */
     Reservation resolve(String customer, String requestId, ReservationRequest request) {
-        long nowMs = context.getTimeMs();
+        long nowMs = environment.getDomainTimeMs();
         long nowS = nowMs / 1000;
         Reservation.Builder reservation = Reservation.newBuilder()
                 .setCustomer(customer)
@@ -60,7 +62,7 @@ record RequestResolver(LeaderContext context) {
         if (!request.hasDiverseFrom()) {
             return null;
         }
-        Reservation primary = new Relations(context)
+        Reservation primary = new Relations(state, log)
                 .findSuccessor(getConfirmed("diverse_from", reservation.getCustomer(), request.getDiverseFrom()));
         checkRelationCount("diverse_from", primary, primary.getBackupsCount());
         return Relations.getRoute(primary);
@@ -72,21 +74,21 @@ record RequestResolver(LeaderContext context) {
 
     /** Validates the path of {@code reservation} and the paths that it must be diverse from. */
     RouteSearch createRouteSearch(Reservation reservation, @Nullable Route primaryRoute, boolean protectable) {
-        Topology topology = context.getConfig().getTopology();
+        Topology topology = state.getConfig().getTopology();
         ReservationRequest request = Requests.getEffective(reservation);
         String destinationDomain = getSiteDomain("destination", reservation.getDestination());
         Exclusions exclusions = primaryRoute == null ? Exclusions.NONE : Exclusions.NONE.withRoute(primaryRoute);
         if (request.hasDiverseFromPath()) {
             exclusions = exclusions.withRoute(topology.resolveRoute(
                     "diverse_from_path",
-                    context.domainId(),
+                    state.getDomainId(),
                     request.getDiverseFromPath().getLinksList()));
         }
         Route fixedRoute = null;
         Route firstRoute = null;
         if (request.hasPath() || request.hasExtendedRequestId()) {
             String field = request.hasPath() ? "path" : "extends";
-            fixedRoute = topology.resolveRoute(field, context.domainId(), reservation.getPathList());
+            fixedRoute = topology.resolveRoute(field, state.getDomainId(), reservation.getPathList());
             if (!fixedRoute.domains().getLast().equals(destinationDomain)) {
                 throw new InvalidInputException(
                         field,
@@ -103,14 +105,15 @@ record RequestResolver(LeaderContext context) {
                             && exclusions.allowsRoute(Relations.getRoute(old))
                     ? Relations.getRoute(old)
                     : null;
-            for (Reservation backup : new Relations(context).listBackups(old)) {
-                if (context.state().findUndecidedChange(Relations.createKey(backup)) == null) {
+            for (Reservation backup : new Relations(state, log).listBackups(old)) {
+                if (state.findUndecidedChange(Relations.createKey(backup)) == null) {
                     exclusions = exclusions.withRoute(Relations.getRoute(backup));
                 }
             }
         }
         return new RouteSearch(
-                context,
+                state,
+                environment,
                 destinationDomain,
                 fixedRoute,
                 firstRoute,
@@ -123,13 +126,13 @@ record RequestResolver(LeaderContext context) {
     Segment findReplacedSegment(Reservation reservation) {
         Reservation old = getConfirmed(
                 "replaces", reservation.getCustomer(), reservation.getRequest().getReplaces());
-        return old.getPhase() == Reservation.Phase.CONFIRMED ? context.log().findSegment(old.getAttempt()) : null;
+        return old.getPhase() == Reservation.Phase.CONFIRMED ? log.findSegment(old.getAttempt()) : null;
     }
 
     private void resolveExtension(Reservation.Builder reservation, ReservationRequest request) {
         Reservation base = getConfirmed("extends", reservation.getCustomer(), request.getExtendedRequestId());
         checkUnreleased("extends", base);
-        Reservation root = new Relations(context).findRoot(base);
+        Reservation root = new Relations(state, log).findRoot(base);
         checkRelationCount("extends", root, root.getExtensionsCount());
         reservation
                 .setRootRequestId(root.getRequestId())
@@ -181,7 +184,7 @@ record RequestResolver(LeaderContext context) {
             // The old reservation has delivered the time until now, and stays charged for it.
             reservation.setStartS(Math.max(reservation.getStartS(), nowS));
         }
-        Reservation root = new Relations(context).findRoot(old);
+        Reservation root = new Relations(state, log).findRoot(old);
         if (root != old && reservation.getStartS() >= root.getEndS()) {
             reservation.setRootRequestId(root.getRequestId());
         }
@@ -226,14 +229,14 @@ record RequestResolver(LeaderContext context) {
                                     ? " was released"
                                     : " was replaced by " + other.getReplacedBy()));
         }
-        if (!context.state().getHeader().getRelationsIndexed()) {
+        if (!state.getHeader().getRelationsIndexed()) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE, field, "the stored extensions are being indexed after an upgrade");
         }
     }
 
     private Reservation getConfirmed(String field, String customer, String requestId) {
-        Reservation reservation = context.log().findReservation(StoreKeys.createReservationKey(customer, requestId));
+        Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
         if (reservation == null) {
             throw new InvalidInputException(field, "this origin has no reservation " + requestId);
         }
@@ -249,11 +252,11 @@ record RequestResolver(LeaderContext context) {
 
     private void checkSites(String source, String destination) {
         String origin = getSiteDomain("source", source);
-        if (!origin.equals(context.domainId())) {
+        if (!origin.equals(state.getDomainId())) {
             throw new InvalidInputException(
                     Reply.Kind.NOT_ORIGIN,
                     "source",
-                    "the origin of " + source + " is " + origin + ", not " + context.domainId());
+                    "the origin of " + source + " is " + origin + ", not " + state.getDomainId());
         }
         if (source.equals(destination)) {
             throw new InvalidInputException("destination", "must differ from source");
@@ -261,7 +264,7 @@ record RequestResolver(LeaderContext context) {
     }
 
     private String getSiteDomain(String field, String site) {
-        String domain = context.getConfig().getTopology().findSiteDomain(site);
+        String domain = state.getConfig().getTopology().findSiteDomain(site);
         if (domain == null) {
             throw new InvalidInputException(field, "unknown site " + site);
         }

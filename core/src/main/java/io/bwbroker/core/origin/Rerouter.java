@@ -1,14 +1,18 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
@@ -35,7 +39,11 @@ final class Rerouter {
     /** {@code retryMs} is the delay that follows a transient refusal. */
     private record Task(ByteString key, long startS, long retryMs) {}
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final ClockGuard clockGuard;
+    private final BrokerEnvironment environment;
     private final Coordinator coordinator;
     private final BooleanSupplier operating;
     private final RequestResolver resolver;
@@ -43,13 +51,25 @@ final class Rerouter {
     private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
     private final Set<ByteString> runningKeys = new HashSet<>();
 
-    Rerouter(LeaderContext context, Coordinator coordinator, BooleanSupplier operating) {
-        this.context = context;
+    Rerouter(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            Coordinator coordinator,
+            BooleanSupplier operating) {
+        this.state = state;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.clockGuard = clockGuard;
+        this.environment = environment;
         this.coordinator = coordinator;
         this.operating = operating;
-        this.resolver = new RequestResolver(context);
-        this.startCheck = context.scheduler().createPeriodicCheck(this::startTasks);
-        context.readHistory(
+        this.resolver = coordinator.getResolver();
+        this.startCheck = scheduler.createPeriodicCheck(this::startTasks);
+        reader.readHistory(
                 history -> history.listRows(Table.IMPAIRED_RESERVATION, Reservation.parser()),
                 reservations ->
                         reservations.forEach(reservation -> add(Relations.createKey(reservation), reservation)));
@@ -60,7 +80,7 @@ final class Rerouter {
     }
 
     private void addLater(Task task, long delayMs) {
-        context.scheduler().schedule(delayMs, () -> {
+        scheduler.schedule(delayMs, () -> {
             tasks.add(task);
             startCheck.ensureScheduled();
         });
@@ -68,7 +88,7 @@ final class Rerouter {
 
     private boolean startTasks() {
         while (operating.getAsBoolean()
-                && context.environment().getMajorityTimeMs().isPresent()
+                && environment.getMajorityTimeMs().isPresent()
                 && runningKeys.size() < MAX_RUNNING_COUNT
                 && !tasks.isEmpty()) {
             runTask(tasks.remove());
@@ -77,7 +97,7 @@ final class Rerouter {
     }
 
     private void runTask(Task task) {
-        Reservation reservation = context.log().findReservation(task.key);
+        Reservation reservation = log.findReservation(task.key);
         if (reservation == null
                 || reservation.getPhase() != Reservation.Phase.CONFIRMED
                 || !Disruptions.affectInterval(
@@ -85,15 +105,13 @@ final class Rerouter {
             return;
         }
         // Clocks that have jumped ahead must not end a feed.
-        long nowS = context.clockGuard().getPastEndS();
+        long nowS = clockGuard.getPastEndS();
         List<String> failedLinks = Disruptions.listFailedLinks(reservation, nowS);
         if (isChanging(reservation)) {
             addLater(task, BUSY_RETRY_MS);
         } else if (nowS >= reservation.getEndS()) {
             coordinator.startCompletion(
-                    task.key,
-                    Completion.beginRelease(context, reservation, nowS).build(),
-                    false);
+                    task.key, Completion.beginRelease(log, reservation, nowS).build(), false);
         } else if (failedLinks.isEmpty() || !reservation.getPathList().containsAll(failedLinks)) {
             // No path avoids an access link.
             awaitEnd(task, reservation);
@@ -105,10 +123,8 @@ final class Rerouter {
     /** A primary and its backups are rerouted one at a time, so that each avoids the path that the other ends up on. */
     private boolean isChanging(Reservation reservation) {
         Relations relations = coordinator.getRelations();
-        Reservation primary = context.log()
-                .findReservation(StoreKeys.createReservationKey(
-                        reservation.getCustomer(),
-                        Requests.getEffective(reservation).getDiverseFrom()));
+        Reservation primary = log.findReservation(StoreKeys.createReservationKey(
+                reservation.getCustomer(), Requests.getEffective(reservation).getDiverseFrom()));
         return Stream.concat(
                         Stream.of(
                                 reservation,
@@ -116,11 +132,11 @@ final class Rerouter {
                                 primary == null ? reservation : relations.findSuccessor(primary)),
                         relations.listBackups(reservation).stream())
                 .map(Relations::createKey)
-                .anyMatch(key -> context.state().findUndecidedChange(key) != null || isCommitting(key));
+                .anyMatch(key -> state.findUndecidedChange(key) != null || isCommitting(key));
     }
 
     private boolean isCommitting(ByteString key) {
-        Reservation open = context.state().findOpenReservation(key);
+        Reservation open = state.findOpenReservation(key);
         return open != null && open.getPhase() == Reservation.Phase.COMMITTING;
     }
 
@@ -131,11 +147,10 @@ final class Rerouter {
             reservation = resolver.resolve(old.getCustomer(), createRequestId(old.getCustomer()), createRequest(old));
             search = resolver.createRouteSearch(reservation);
         } catch (InvalidInputException e) {
-            context.environment()
-                    .logEvent(
-                            "reroute_failed",
-                            Identifiers.createReservationId(context.domainId(), old.getCustomer(), old.getRequestId()),
-                            String.valueOf(e.getMessage()));
+            environment.logEvent(
+                    "reroute_failed",
+                    Identifiers.createReservationId(state.getDomainId(), old.getCustomer(), old.getRequestId()),
+                    String.valueOf(e.getMessage()));
             retry(task, old);
             return;
         }
@@ -146,17 +161,16 @@ final class Rerouter {
                 search,
                 coordinator.getFlowControl().admitRecordedSetups(reservation, 1));
         runningKeys.add(setup.reservationKey);
-        setup.addContinuation(
-                () -> context.scheduler().enqueue(() -> finishReplacement(task, old, setup.reservationKey)));
+        setup.addContinuation(() -> scheduler.enqueue(() -> finishReplacement(task, old, setup.reservationKey)));
         // A replacement that waits for an unreachable domain must not keep the others waiting.
-        context.scheduler().schedule(MIN_RETRY_MS, () -> runningKeys.remove(setup.reservationKey));
-        context.log().append(LogRecord.newBuilder().setReservation(reservation));
+        scheduler.schedule(MIN_RETRY_MS, () -> runningKeys.remove(setup.reservationKey));
+        log.append(LogRecord.newBuilder().setReservation(reservation));
         coordinator.startNegotiation(setup);
     }
 
     private void finishReplacement(Task task, Reservation old, ByteString key) {
         runningKeys.remove(key);
-        Reservation replacement = Objects.requireNonNull(context.log().findReservation(key));
+        Reservation replacement = Objects.requireNonNull(log.findReservation(key));
         Refusal.Reason reason = replacement.getRefusal().getReason();
         if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
             retry(task, old);
@@ -177,16 +191,16 @@ final class Rerouter {
     }
 
     private long getRemainingMs(Reservation reservation) {
-        return Math.max(
-                BUSY_RETRY_MS, (reservation.getEndS() - context.clockGuard().getPastEndS()) * 1000);
+        return Math.max(BUSY_RETRY_MS, (reservation.getEndS() - clockGuard.getPastEndS()) * 1000);
     }
 
     /** The new total and what stays charged of {@code old} together stay within its price limit, or else its total. */
     private ReservationRequest createRequest(Reservation old) {
         ReservationRequest oldRequest = Requests.getEffective(old);
-        long creditMicros = Completion.beginRelease(context, old, context.getTimeMs() / 1000).getHopsList().stream()
-                .mapToLong(Hop::getCreditMicros)
-                .sum();
+        long creditMicros =
+                Completion.beginRelease(log, old, environment.getDomainTimeMs() / 1000).getHopsList().stream()
+                        .mapToLong(Hop::getCreditMicros)
+                        .sum();
         long limitMicros = oldRequest.hasMaxPriceMicros() ? oldRequest.getMaxPriceMicros() : old.getTotalMicros();
         return ReservationRequest.newBuilder()
                 .setReplaces(old.getRequestId())
@@ -198,7 +212,7 @@ final class Rerouter {
 
     private String createRequestId(String customer) {
         String requestId = REQUEST_ID_PREFIX + coordinator.takeSequence();
-        return context.log().findReservation(StoreKeys.createReservationKey(customer, requestId)) == null
+        return log.findReservation(StoreKeys.createReservationKey(customer, requestId)) == null
                 ? requestId
                 : createRequestId(customer);
     }

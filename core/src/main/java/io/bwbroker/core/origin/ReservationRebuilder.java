@@ -50,8 +50,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .build();
         } else if (!reservation.getAttempt().equals(local.key())) {
             coordinator
-                    .getContext()
-                    .environment()
+                    .getEnvironment()
                     .logEvent(
                             "request_id_reused",
                             local.getReservationId(),
@@ -68,7 +67,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
     }
 
     private @Nullable Reservation findReservation(LocalAttempt local, String requestId) {
-        return coordinator.getContext().log().findReservation(createKey(local, requestId));
+        return coordinator.getLog().findReservation(createKey(local, requestId));
     }
 
     private static ByteString createKey(LocalAttempt local, String requestId) {

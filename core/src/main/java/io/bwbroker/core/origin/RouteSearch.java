@@ -1,10 +1,11 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.routing.RouteFinder;
 import io.bwbroker.core.model.routing.SearchBudget;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class RouteSearch {
 
     private static final long MAX_REQUEST_STEPS = 8_000_000;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final BrokerEnvironment environment;
     private final String destinationDomain;
     private final @Nullable Route fixedRoute;
     /** The route of the replaced reservation, on which its capacity and its setup fees count. */
@@ -57,18 +59,20 @@ final class RouteSearch {
     private long stepCount;
 
     RouteSearch(
-            LeaderContext context,
+            DomainState state,
+            BrokerEnvironment environment,
             String destinationDomain,
             @Nullable Route fixedRoute,
             @Nullable Route firstRoute,
             Exclusions exclusions,
             boolean protectable) {
-        this.context = context;
+        this.state = state;
+        this.environment = environment;
         this.destinationDomain = destinationDomain;
         this.fixedRoute = fixedRoute;
         this.firstRoute = firstRoute;
         this.initialExclusions = exclusions;
-        this.protectable = protectable && !destinationDomain.equals(context.domainId());
+        this.protectable = protectable && !destinationDomain.equals(state.getDomainId());
     }
 
     /** {@code preferred} breaks ties between routes of equal length. */
@@ -83,13 +87,9 @@ final class RouteSearch {
             return new Candidate(firstRoute, null);
         }
         if (knowledge == null && !protectable && unreachableBorders.isEmpty()) {
-            Route route = context.getConfig()
+            Route route = state.getConfig()
                     .getRouter()
-                    .findRoute(
-                            destinationDomain,
-                            initialExclusions,
-                            preferred,
-                            context.environment().getRandom());
+                    .findRoute(destinationDomain, initialExclusions, preferred, environment.getRandom());
             return route == null ? new Exhausted() : new Candidate(route, null);
         }
         if (getKnowledge().isEveryRouteExcluded()) {
@@ -130,7 +130,7 @@ final class RouteSearch {
         if (refusal.getReason() == Refusal.Reason.TIMEOUT) {
             undecidedDomain = refusal.getDomain();
         }
-        getKnowledge().addRefusal(route, refusal, context.getConfig().getTopology());
+        getKnowledge().addRefusal(route, refusal, state.getConfig().getTopology());
     }
 
     /** {@code answer} has the offers of {@code route}, whose total exceeds {@code maxPriceMicros}. */
@@ -221,11 +221,11 @@ final class RouteSearch {
 
     private RouteFinder createFinder(Predicate<Route> preferred) {
         return new RouteFinder(
-                context.getConfig().getRouter(),
+                state.getConfig().getRouter(),
                 destinationDomain,
                 getKnowledge().getConstraints(),
                 preferred,
-                context.environment().getRandom(),
+                environment.getRandom(),
                 new SearchBudget(MAX_SELECTION_STEPS));
     }
 

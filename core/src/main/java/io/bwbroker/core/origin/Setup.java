@@ -101,7 +101,7 @@ class Setup extends Negotiation {
             case OVERLOADED -> {
                 backOff(MIN_OVERLOAD_BACKOFF_MS);
                 forgetProbe();
-                setTimer(backoffEndMs - context.getNowMs(), this::startHold);
+                setTimer(backoffEndMs - coordinator.getMonotonicMs(), this::startHold);
             }
             case QUEUED -> {
                 holdQueued = true;
@@ -117,17 +117,17 @@ class Setup extends Negotiation {
     void finishRefused(Reservation refused, boolean byOrigin) {
         coordinator.removeOperation(this);
         // Rule 7: the refusal is committed before the client sees it.
-        coordinator.appendRefusal(refused, byOrigin).afterCommit(() -> notifyListeners(refused));
+        coordinator.appendRefusal(refused, byOrigin).runWhenDurable(() -> notifyListeners(refused));
         // Storing the refusal is part of the work that counts against the customer's share.
-        context.log().afterAppendedRecords(permit::release);
+        coordinator.getLog().runWhenAllDurable(permit::release);
     }
 
     /** Takes over the hold of {@code local}, for which every domain has voted. */
     void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
-        coordinator.decide(this, local, offers, accepted);
+        coordinator.decideAttempt(this, local, offers, accepted);
         if (local.isLast()) {
             // No neighbour has delayed this setup, so only the origin's own log can push back.
-            context.log().afterAppendedRecords(permit::release);
+            coordinator.getLog().runWhenAllDurable(permit::release);
         } else {
             permit.release();
         }
@@ -147,9 +147,9 @@ class Setup extends Negotiation {
 
     private void onProbeAnswer(boolean clear) {
         markReachable();
-        long remainingMs = backoffEndMs - context.getNowMs();
+        long remainingMs = backoffEndMs - coordinator.getMonotonicMs();
         // A race is over within a few hundred milliseconds. A longer wait means a stalled hold, so probing slows down.
-        long ageMs = context.getNowMs() - getStartMs();
+        long ageMs = coordinator.getMonotonicMs() - getStartMs();
         long intervalMs = Math.clamp(ageMs / 100, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
         if (holdAttempt != null || !clear || remainingMs > intervalMs) {
             setTimer(intervalMs, this::sendProbe);
@@ -164,18 +164,18 @@ class Setup extends Negotiation {
         cancelTimer();
         abortHold();
         contentionCount++;
-        long nowMs = context.getNowMs();
-        boolean priority = context.options().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
+        long nowMs = coordinator.getMonotonicMs();
+        boolean priority = coordinator.getOptions().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
         long windowMs =
                 Math.max(MIN_BACKOFF_WINDOW_MS, nowMs - holdStartMs) << (priority ? 0 : Math.min(contentionCount, 8));
         backoffEndMs = nowMs
                 + minimumMs
-                + context.environment().getRandom().nextLong(Math.min(windowMs, MAX_BACKOFF_WINDOW_MS));
+                + coordinator.getEnvironment().getRandom().nextLong(Math.min(windowMs, MAX_BACKOFF_WINDOW_MS));
     }
 
     private void startHold() {
         forgetProbe();
-        holdStartMs = context.getNowMs();
+        holdStartMs = coordinator.getMonotonicMs();
         holdQueued = false;
         holdAttempt = createAttempt();
         send(holdAttempt, Signal.Type.HOLD);
@@ -204,7 +204,7 @@ class Setup extends Negotiation {
     }
 
     private void send(LocalAttempt local, Signal.Type type) {
-        lastSendMs = context.getNowMs();
+        lastSendMs = coordinator.getMonotonicMs();
         coordinator.getParticipant().sendFromOrigin(local, type);
     }
 }

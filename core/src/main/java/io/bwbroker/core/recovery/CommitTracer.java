@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.Participant;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Trace;
@@ -18,7 +20,9 @@ import java.util.function.Consumer;
 final class CommitTracer {
     private static final int MAX_PENDING_PREFETCHES = 1024;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final Participant participant;
@@ -27,12 +31,16 @@ final class CommitTracer {
 
     /** {@code uncommittedListener} receives the attempts of this domain's traces that no downstream domain has committed. */
     CommitTracer(
-            LeaderContext context,
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
             BorderChannel channel,
             BorderRecords records,
             Participant participant,
             Consumer<LocalAttempt> uncommittedListener) {
-        this.context = context;
+        this.state = state;
+        this.log = log;
+        this.reader = reader;
         this.channel = channel;
         this.records = records;
         this.participant = participant;
@@ -47,16 +55,16 @@ final class CommitTracer {
     }
 
     void onTrace(String neighbourId, Trace trace) {
-        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), context.domainId());
+        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), state.getDomainId());
         if (local == null || !neighbourId.equals(local.getUpstreamDomain())) {
             return;
         }
         ByteString key = Table.SEGMENT.createKey(local.key());
-        if (context.store().isResident(key)) {
+        if (reader.isResident(key)) {
             answerTrace(local, trace);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
-            context.prefetch(key, () -> {
+            reader.prefetch(key, () -> {
                 pendingPrefetchCount--;
                 answerTrace(local, trace);
             });
@@ -64,7 +72,7 @@ final class CommitTracer {
     }
 
     void onUncommitted(String neighbourId, Trace trace) {
-        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), context.domainId());
+        LocalAttempt local = LocalAttempt.parse(trace.getAttempt(), state.getDomainId());
         if (local == null || !neighbourId.equals(local.getDownstreamDomain())) {
             return;
         }
@@ -77,7 +85,7 @@ final class CommitTracer {
 
     /** Tells the upstream neighbour of this domain's commit. Returns false if there is none. */
     boolean reportCommit(LocalAttempt local) {
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local.key());
         if (segment == null || !segment.hasHold()) {
             return false;
         }
@@ -93,11 +101,9 @@ final class CommitTracer {
         if (reportCommit(local)) {
             return;
         }
-        if (local.isLast()
-                || participant.hasUnansweredHold(local)
-                || context.log().findSegment(local.key()) != null) {
+        if (local.isLast() || participant.hasUnansweredHold(local) || log.findSegment(local.key()) != null) {
             // The barrier keeps a deposed leader from answering for its successor.
-            context.log().getOpenEntry().afterCommit(() -> {
+            log.getOpenEntry().runWhenDurable(() -> {
                 if (!reportCommit(local)) {
                     sendUncommitted(local, trace);
                 }

@@ -1,10 +1,12 @@
 package io.bwbroker.core.recovery;
 
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
@@ -20,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class DomainRecovery {
     private static final int MAX_REPORTED_CONFLICTS = 100;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final RecordAdopter adopter;
@@ -30,25 +35,31 @@ final class DomainRecovery {
 
     /** {@code progressListener} runs whenever records may have been adopted, or the state may have changed. */
     DomainRecovery(
-            LeaderContext context,
+            DomainState state,
+            LeaderLog log,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
             BorderChannel channel,
             BorderRecords records,
             RecordAdopter adopter,
             Runnable progressListener) {
-        this.context = context;
+        this.state = state;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.channel = channel;
         this.records = records;
         this.adopter = adopter;
         this.progressListener = progressListener;
-        this.progressCheck = context.scheduler().createPeriodicCheck(this::checkProgress);
+        this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         if (getState() != null) {
             progressCheck.ensureScheduled();
         }
     }
 
     boolean isSuspended() {
-        RecoveryState state = getState();
-        return state != null && state.getSuspended();
+        RecoveryState recoveryState = getState();
+        return recoveryState != null && recoveryState.getSuspended();
     }
 
     /** Returns whether the domain is suspended and has not recovered from every neighbour. */
@@ -64,10 +75,10 @@ final class DomainRecovery {
 
     /** Returns whether {@code neighbourId} may have records that this domain lacks. */
     boolean isPending(String neighbourId) {
-        RecoveryState state = getState();
-        return state != null
+        RecoveryState recoveryState = getState();
+        return recoveryState != null
                 && !neighbourId.isEmpty()
-                && !state.getRecoveredNeighboursList().contains(neighbourId);
+                && !recoveryState.getRecoveredNeighboursList().contains(neighbourId);
     }
 
     boolean awaitsFirstScan(String neighbourId) {
@@ -87,24 +98,24 @@ final class DomainRecovery {
     }
 
     Set<String> getNeighbours() {
-        return context.getConfig().getTopology().getNeighbours(context.domainId());
+        return state.getConfig().getTopology().getNeighbours(state.getDomainId());
     }
 
     void suspend() {
-        RecoveryState state = getState();
+        RecoveryState recoveryState = getState();
         appendState(RecoveryState.newBuilder()
                 .setSuspended(true)
-                .setAwaitsOperator(state != null && state.getAwaitsOperator()));
+                .setAwaitsOperator(recoveryState != null && recoveryState.getAwaitsOperator()));
     }
 
     /** Recovers from {@code neighbourId} without a suspension. */
     void rescanNeighbour(String neighbourId) {
         if (!isPending(neighbourId)) {
-            RecoveryState state = getState();
+            RecoveryState recoveryState = getState();
             List<String> others = getNeighbours().stream()
                     .filter(other -> !other.equals(neighbourId) && !isPending(other))
                     .toList();
-            appendState((state == null ? RecoveryState.newBuilder() : state.toBuilder())
+            appendState((recoveryState == null ? RecoveryState.newBuilder() : recoveryState.toBuilder())
                     .clearRecoveredNeighbours()
                     .addAllRecoveredNeighbours(others));
         }
@@ -112,8 +123,8 @@ final class DomainRecovery {
 
     /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
     void resume(String actor, boolean force) {
-        RecoveryState state = getState();
-        if (state == null || !state.getSuspended()) {
+        RecoveryState recoveryState = getState();
+        if (recoveryState == null || !recoveryState.getSuspended()) {
             return;
         }
         List<String> pending = listPendingNeighbours();
@@ -123,9 +134,9 @@ final class DomainRecovery {
                     "force",
                     "the domain has not recovered from " + pending + ", so it may sell their capacity twice");
         }
-        appendState(state.toBuilder().clearSuspended().clearAwaitsOperator());
-        context.environment()
-                .logEvent("admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
+        appendState(recoveryState.toBuilder().clearSuspended().clearAwaitsOperator());
+        environment.logEvent(
+                "admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
         finishIfComplete();
         progressListener.run();
     }
@@ -136,12 +147,12 @@ final class DomainRecovery {
             neighbours.put(
                     neighbourId, isPending(neighbourId) ? getScan(neighbourId).getState() : NeighbourState.RECOVERED);
         }
-        RecoveryReport.State state = isRecovering()
+        RecoveryReport.State recoveryState = isRecovering()
                 ? RecoveryReport.State.RECOVERING
                 : isSuspended() ? RecoveryReport.State.AWAITING_RESUME : RecoveryReport.State.SERVING;
         return new RecoveryReport(
-                state,
-                context.state().getHeader().getRecoveredCount(),
+                recoveryState,
+                state.getHeader().getRecoveredCount(),
                 neighbours,
                 scansByNeighbour.values().stream()
                         .flatMap(NeighbourScan::streamConflicts)
@@ -159,10 +170,10 @@ final class DomainRecovery {
     private boolean checkProgress() {
         for (String neighbourId : listPendingNeighbours()) {
             NeighbourScan scan = getScan(neighbourId);
-            RecoveryState state = getState();
-            if (state != null && scan.getDepth() == NeighbourScan.FULL_DEPTH) {
+            RecoveryState recoveryState = getState();
+            if (recoveryState != null && scan.getDepth() == NeighbourScan.FULL_DEPTH) {
                 scansByNeighbour.remove(neighbourId);
-                appendState(state.toBuilder().addRecoveredNeighbours(neighbourId));
+                appendState(recoveryState.toBuilder().addRecoveredNeighbours(neighbourId));
             } else {
                 scan.checkProgress();
             }
@@ -173,16 +184,15 @@ final class DomainRecovery {
     }
 
     private void finishIfComplete() {
-        RecoveryState state = getState();
-        if (state != null
-                && !state.getAwaitsOperator()
+        RecoveryState recoveryState = getState();
+        if (recoveryState != null
+                && !recoveryState.getAwaitsOperator()
                 && listPendingNeighbours().isEmpty()) {
             appendChange(RecoveryChange.newBuilder());
-            context.environment()
-                    .logEvent(
-                            "recovery_completed",
-                            "",
-                            "recovered_count=" + context.state().getHeader().getRecoveredCount());
+            environment.logEvent(
+                    "recovery_completed",
+                    "",
+                    "recovered_count=" + state.getHeader().getRecoveredCount());
         }
     }
 
@@ -192,7 +202,8 @@ final class DomainRecovery {
 
     private NeighbourScan getScan(String neighbourId) {
         return scansByNeighbour.computeIfAbsent(
-                neighbourId, _ -> new NeighbourScan(context, channel, records, this::adoptRecord, neighbourId));
+                neighbourId,
+                _ -> new NeighbourScan(log, scheduler, environment, channel, records, this::adoptRecord, neighbourId));
     }
 
     private @Nullable String adoptRecord(VerifiedRecord record) {
@@ -201,17 +212,16 @@ final class DomainRecovery {
     }
 
     private @Nullable RecoveryState getState() {
-        return context.state().findRecoveryState();
+        return state.findRecoveryState();
     }
 
-    private void appendState(RecoveryState.Builder state) {
-        appendChange(RecoveryChange.newBuilder().setState(state));
+    private void appendState(RecoveryState.Builder recoveryState) {
+        appendChange(RecoveryChange.newBuilder().setState(recoveryState));
         progressCheck.ensureScheduled();
     }
 
     private void appendChange(RecoveryChange.Builder change) {
-        context.log()
-                .append(LogRecord.newBuilder().setRecoveryChange(change.setTimeMs(context.getTimeMs())))
+        log.append(LogRecord.newBuilder().setRecoveryChange(change.setTimeMs(environment.getDomainTimeMs())))
                 .markAwaited();
     }
 }

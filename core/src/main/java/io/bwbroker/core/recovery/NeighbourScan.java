@@ -1,10 +1,12 @@
 package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
@@ -32,7 +34,9 @@ final class NeighbourScan {
 
     private record DeferredRecord(VerifiedRecord record, String obstacle) {}
 
-    private final LeaderContext context;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final Function<VerifiedRecord, @Nullable String> adopter;
@@ -55,12 +59,16 @@ final class NeighbourScan {
 
     /** {@code adopter} returns what prevents the adoption of a record for now, or null. */
     NeighbourScan(
-            LeaderContext context,
+            LeaderLog log,
+            Scheduler scheduler,
+            BrokerEnvironment environment,
             BorderChannel channel,
             BorderRecords records,
             Function<VerifiedRecord, @Nullable String> adopter,
             String neighbourId) {
-        this.context = context;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.channel = channel;
         this.records = records;
         this.adopter = adopter;
@@ -82,7 +90,8 @@ final class NeighbourScan {
     }
 
     NeighbourState getState() {
-        if (status == null || (openRequest != null && context.getNowMs() - lastAnswerMs > 2 * RESEND_INTERVAL_MS)) {
+        if (status == null
+                || (openRequest != null && scheduler.getMonotonicMs() - lastAnswerMs > 2 * RESEND_INTERVAL_MS)) {
             return NeighbourState.UNHEARD;
         } else if (scannedStatus == null || (openRequest != null && openRequest.getPageIndex() > 0)) {
             return NeighbourState.SCANNING;
@@ -104,7 +113,7 @@ final class NeighbourScan {
         }
         if (openRequest == null) {
             requestStatus();
-        } else if (context.getNowMs() - lastSendMs >= RESEND_INTERVAL_MS) {
+        } else if (scheduler.getMonotonicMs() - lastSendMs >= RESEND_INTERVAL_MS) {
             sendRequest(openRequest);
         }
     }
@@ -118,7 +127,7 @@ final class NeighbourScan {
             return false;
         }
         openRequest = null;
-        lastAnswerMs = context.getNowMs();
+        lastAnswerMs = scheduler.getMonotonicMs();
         if (page.getExpired() || page.getRecordsCount() > ScanResponder.MAX_PAGE_RECORD_COUNT) {
             scannedStatus = null;
         } else if (page.getPageIndex() == 0) {
@@ -181,7 +190,7 @@ final class NeighbourScan {
 
     private void requestStatus() {
         sendRequest(ScanRequest.newBuilder()
-                .setScanId(context.environment().getRandom().nextLong())
+                .setScanId(environment.getRandom().nextLong())
                 .build());
     }
 
@@ -190,8 +199,8 @@ final class NeighbourScan {
         ScanRequest next =
                 previous.toBuilder().setPageIndex(previous.getPageIndex() + 1).build();
         openRequest = next;
-        lastSendMs = context.getNowMs();
-        context.log().afterAppendedRecords(() -> {
+        lastSendMs = scheduler.getMonotonicMs();
+        log.runWhenAllDurable(() -> {
             if (next.equals(openRequest)) {
                 sendRequest(next);
             }
@@ -200,7 +209,7 @@ final class NeighbourScan {
 
     private void sendRequest(ScanRequest request) {
         openRequest = request;
-        lastSendMs = context.getNowMs();
+        lastSendMs = scheduler.getMonotonicMs();
         channel.sendMessage(neighbourId, BorderMessage.newBuilder().setScanRequest(request));
     }
 }

@@ -1,12 +1,16 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DecisionFactory;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.CommitRecord;
@@ -19,14 +23,20 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the commit and the release of a verified record, as far as this domain lacks them and has room. */
-record RecordAdopter(LeaderContext context, Participant participant, ReservationRebuilder reservations) {
+record RecordAdopter(
+        DomainState state,
+        LeaderLog log,
+        ClockGuard clockGuard,
+        BrokerEnvironment environment,
+        Participant participant,
+        ReservationRebuilder reservations) {
     /**
      * Returns whether {@code record} shows a signal that follows a committed record of this domain, which is gone. A vote
      * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
      */
     boolean provesLoss(VerifiedRecord record, String neighbourId) {
         LocalAttempt local = record.local();
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local.key());
         if (segment == null ? participant.findHold(local) == null : !segment.hasHold()) {
             return segment == null;
         }
@@ -46,7 +56,7 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
     @Nullable
     String adoptRecord(VerifiedRecord record, BooleanSupplier awaitsPrimary) {
         LocalAttempt local = record.local();
-        Segment existing = context.log().findSegment(local.key());
+        Segment existing = log.findSegment(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
         }
@@ -77,7 +87,7 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
         LogRecord.Builder logRecord =
                 local.isOrigin() ? reservations.createRecord(local, record.receipt(), segment) : LogRecord.newBuilder();
         participant.forgetAttempt(local);
-        context.log().append(logRecord.setAdoption(adoption)).markAwaited();
+        log.append(logRecord.setAdoption(adoption)).markAwaited();
         return null;
     }
 
@@ -94,7 +104,7 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
             // The lost state may have placed the hold again, under other terms.
             hold = hold.toBuilder().setOffer(record.receipt().getOffer()).build();
             adoption.setReplacesHold(true);
-            if (context.state().getOverlaps().isSharing(hold)) {
+            if (state.getOverlaps().isSharing(hold)) {
                 return "it shares load with the reservation that it replaces, whose release is not recovered";
             }
         } else {
@@ -106,7 +116,7 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
             if (obstacle != null) {
                 return obstacle;
             }
-            hold = context.getDecisions()
+            hold = new DecisionFactory(state, environment)
                     .createHold(local, allocation.build(), record.receipt().getOffer())
                     .build();
         }
@@ -115,14 +125,14 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
                         .setHoldSeq(hold.getDecision().getSeq())
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllReceipts(record.commitReceipts())
-                        .setTimeMs(context.getTimeMs()));
+                        .setTimeMs(environment.getDomainTimeMs()));
         return null;
     }
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
-        Topology topology = context.getConfig().getTopology();
+        Topology topology = state.getConfig().getTopology();
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
-            if (context.state().getLinks().getCalendars().containsKey(linkId)) {
+            if (state.getLinks().getCalendars().containsKey(linkId)) {
                 allocation.addLinks(linkId);
             } else if (topology.findLinkOwner(linkId) == null) {
                 return "the directory has no link or site " + linkId;
@@ -133,9 +143,9 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
 
     /** The past may exceed a capacity that was lowered since. */
     private @Nullable String findFullLink(Allocation allocation) {
-        long startS = Math.max(allocation.getStartS(), context.clockGuard().getPastEndS());
+        long startS = Math.max(allocation.getStartS(), clockGuard.getPastEndS());
         for (String linkId : allocation.getLinksList()) {
-            LinkCalendar calendar = context.state().getLinks().getCalendar(linkId);
+            LinkCalendar calendar = state.getLinks().getCalendar(linkId);
             if (startS < allocation.getEndS()
                     && calendar.getFreeMbps(startS, allocation.getEndS()) < allocation.getMbps()) {
                 return "mbps=" + allocation.getMbps() + " does not fit on " + linkId;
@@ -159,7 +169,7 @@ record RecordAdopter(LeaderContext context, Participant participant, Reservation
         ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setSegment(released);
         if (record.isCredited()) {
             release.setCredit(Billing.createCredit(
-                    context.state().getHeader().getCreditCount() + 1, released, context.getTimeMs()));
+                    state.getHeader().getCreditCount() + 1, released, environment.getDomainTimeMs()));
         }
         return release.build();
     }

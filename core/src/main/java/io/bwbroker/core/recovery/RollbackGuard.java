@@ -1,6 +1,8 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
@@ -9,7 +11,11 @@ import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.WitnessTable;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
@@ -40,7 +46,10 @@ public final class RollbackGuard implements SignalFilter {
     /** Fits a frame, whatever another neighbour has put into the attempts. */
     private static final int MAX_EVIDENCE_BYTES = 192 << 10;
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final Coordinator coordinator;
     private final Participant participant;
     private final Runnable rollbackListener;
@@ -58,20 +67,39 @@ public final class RollbackGuard implements SignalFilter {
     private boolean operationsStarted;
 
     /** {@code rollbackListener} must replace all handlers of this leadership, this one included. */
-    public RollbackGuard(LeaderContext context, Runnable rollbackListener) {
-        this.context = context;
+    public RollbackGuard(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            BrokerOptions options,
+            Runnable rollbackListener) {
+        this.state = state;
+        this.log = log;
+        this.scheduler = scheduler;
+        this.environment = environment;
         this.rollbackListener = rollbackListener;
-        dropOwnHoldsIfSuspended(context);
-        coordinator = new Coordinator(context, this);
+        dropOwnHoldsIfSuspended();
+        coordinator = new Coordinator(state, log, reader, scheduler, clockGuard, environment, options, this);
         participant = coordinator.getParticipant();
-        channel = new BorderChannel(context.environment());
-        records = new BorderRecords(context.domainId(), context.state().getHeader());
-        adopter = new RecordAdopter(context, participant, new ReservationRebuilder(coordinator));
-        witnessWait = new WitnessWait(context);
-        recovery = new DomainRecovery(context, channel, records, adopter, this::onRecoveryProgress);
-        scanResponder =
-                new ScanResponder(context, channel, records, () -> witnessWait.isWaiting() ? 0 : recovery.getDepth());
-        tracer = new CommitTracer(context, channel, records, participant, this::onUncommittedAttempt);
+        channel = new BorderChannel(environment);
+        records = new BorderRecords(state.getDomainId(), state.getHeader());
+        adopter = new RecordAdopter(
+                state, log, clockGuard, environment, participant, new ReservationRebuilder(coordinator));
+        witnessWait = new WitnessWait(scheduler, environment);
+        recovery = new DomainRecovery(
+                state, log, scheduler, environment, channel, records, adopter, this::onRecoveryProgress);
+        scanResponder = new ScanResponder(
+                state,
+                log,
+                reader,
+                scheduler,
+                channel,
+                records,
+                () -> witnessWait.isWaiting() ? 0 : recovery.getDepth());
+        tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         announcedProgress = describeProgress();
     }
 
@@ -131,8 +159,7 @@ public final class RollbackGuard implements SignalFilter {
     /** As {@link #checkAdmitting}, with the same exception as {@link #checkReservation}. */
     public void checkRequest(String customer, String requestId) {
         if (recovery.isSuspended()) {
-            Reservation reservation =
-                    context.log().findReservation(StoreKeys.createReservationKey(customer, requestId));
+            Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
             if (!operationsStarted
                     || recovery.isCollecting()
                     || reservation == null
@@ -155,7 +182,7 @@ public final class RollbackGuard implements SignalFilter {
     public void sendEvidence(String neighbourId) {
         Evidence.Builder evidence = Evidence.newBuilder().setIncomplete(recovery.isRecovering());
         int freeBytes = MAX_EVIDENCE_BYTES;
-        for (Segment segment : context.state().getWitnesses().listSegments(neighbourId)) {
+        for (Segment segment : state.getWitnesses().listSegments(neighbourId)) {
             BorderRecord record = records.createRecord(segment, neighbourId);
             if (record.getSerializedSize() <= freeBytes) {
                 freeBytes -= record.getSerializedSize();
@@ -203,7 +230,7 @@ public final class RollbackGuard implements SignalFilter {
                     .setAttempt(local.key())
                     .setRefusal(local.createRefusal(Refusal.Reason.UNREACHABLE, describeSuspension()))
                     .build();
-            context.environment().sendSignal(local.getUpstreamDomain(), answer);
+            environment.sendSignal(local.getUpstreamDomain(), answer);
             return true;
         }
         return local.isLast() && delayUntilWitnesses(local.getUpstreamDomain(), signal);
@@ -211,7 +238,7 @@ public final class RollbackGuard implements SignalFilter {
 
     /** A vote leaves a hold or a segment, so a {@code COMMIT} without either is evidence too. */
     private boolean interceptCommit(LocalAttempt local, Signal signal) {
-        if (context.log().findSegment(local.key()) != null) {
+        if (log.findSegment(local.key()) != null) {
             return false;
         }
         BorderRecord record = BorderRecord.newBuilder()
@@ -224,7 +251,7 @@ public final class RollbackGuard implements SignalFilter {
 
     /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
     private boolean interceptPresumption(LocalAttempt local, Signal signal) {
-        if (context.log().findSegment(local.key()) != null) {
+        if (log.findSegment(local.key()) != null) {
             return false;
         }
         if (delayUntilWitnesses(local.isOrigin() ? local.getDownstreamDomain() : local.getUpstreamDomain(), signal)) {
@@ -239,19 +266,19 @@ public final class RollbackGuard implements SignalFilter {
 
     /** The only evidence of a rollback may lie beyond the neighbour. A domain that is down must not keep the hold for long. */
     private boolean isEarlyInquiry(String neighbourId) {
-        long nowMs = context.getNowMs();
+        long nowMs = scheduler.getMonotonicMs();
         return nowMs - firstInquiryTimesMs.computeIfAbsent(neighbourId, _ -> nowMs) < PRECAUTIONARY_TRACE_PERIOD_MS;
     }
 
     /** An attempt of a later term shows that this leader is deposed, or that its domain has lost that term. */
     private boolean needsTrace(LocalAttempt local) {
         return recovery.isPending(local.getDownstreamDomain())
-                || (local.isOrigin() && local.attempt().getTerm() > context.term());
+                || (local.isOrigin() && local.attempt().getTerm() > log.getTerm());
     }
 
     private void onUncommittedAttempt(LocalAttempt local) {
         if (local.isOrigin()) {
-            context.log().getOpenEntry().afterCommit(() -> participant.abortUnknownAttempt(local));
+            log.getOpenEntry().runWhenDurable(() -> participant.abortUnknownAttempt(local));
         } else if (needsTrace(local) && participant.findHold(local) == null && local.isCanonical()) {
 
             participant.answerRecover(local);
@@ -296,17 +323,16 @@ public final class RollbackGuard implements SignalFilter {
             return false;
         }
         // A neighbour could otherwise suspend the domain again and again with votes that an earlier loss has left it.
-        long suspendedUntilMs = context.state().getHeader().getSuspendedUntilMs();
-        if (record.getTimeMs() < suspendedUntilMs && suspendedUntilMs <= context.getTimeMs()) {
+        long suspendedUntilMs = state.getHeader().getSuspendedUntilMs();
+        if (record.getTimeMs() < suspendedUntilMs && suspendedUntilMs <= environment.getDomainTimeMs()) {
             recovery.rescanNeighbour(neighbourId);
             return false;
         }
-        context.environment()
-                .logEvent(
-                        "rollback_detected",
-                        record.local().getReservationId(),
-                        neighbourId + " has this domain's signature on a lost record of the attempt "
-                                + record.local().getAttemptId());
+        environment.logEvent(
+                "rollback_detected",
+                record.local().getReservationId(),
+                neighbourId + " has this domain's signature on a lost record of the attempt "
+                        + record.local().getAttemptId());
         participant.dropUnansweredHolds();
         recovery.suspend();
         rollbackListener.run();
@@ -324,8 +350,7 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     private List<Object> describeProgress() {
-        return List.of(
-                context.state().getHeader().getRecoveredCount(), recovery.isRecovering(), recovery.isSuspended());
+        return List.of(state.getHeader().getRecoveredCount(), recovery.isRecovering(), recovery.isSuspended());
     }
 
     private void resumeReservations() {
@@ -340,21 +365,20 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     private String describeSuspension() {
-        return context.domainId() + " admits nothing until it has recovered lost data (suspended-after-restore)";
+        return state.getDomainId() + " admits nothing until it has recovered lost data (suspended-after-restore)";
     }
 
     /**
      * The lost state may have aborted them and sold their capacity again, or decided another attempt of their request. A
      * trace settles the downstream holds, and an attempt that was committed returns with the scan.
      */
-    private static void dropOwnHoldsIfSuspended(LeaderContext context) {
-        RecoveryState state = context.state().findRecoveryState();
-        if (state != null && state.getSuspended()) {
-            for (Hold hold : List.copyOf(context.state().getHolds().getHolds())) {
+    private void dropOwnHoldsIfSuspended() {
+        RecoveryState recoveryState = state.findRecoveryState();
+        if (recoveryState != null && recoveryState.getSuspended()) {
+            for (Hold hold : List.copyOf(state.getHolds().getHolds())) {
                 if (hold.getUpstreamDomain().isEmpty()) {
-                    context.log()
-                            .append(LogRecord.newBuilder()
-                                    .setAbortHold(hold.getDecision().getSeq()));
+                    log.append(LogRecord.newBuilder()
+                            .setAbortHold(hold.getDecision().getSeq()));
                 }
             }
         }

@@ -3,7 +3,10 @@ package io.bwbroker.core.recovery;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
@@ -76,15 +79,28 @@ final class ScanResponder {
         }
     }
 
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final Scheduler scheduler;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final IntSupplier depth;
     private final Map<String, Scan> scansByNeighbour = new HashMap<>();
 
     /** {@code depth} supplies {@code BorderStatus.depth}. */
-    ScanResponder(LeaderContext context, BorderChannel channel, BorderRecords records, IntSupplier depth) {
-        this.context = context;
+    ScanResponder(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            BorderChannel channel,
+            BorderRecords records,
+            IntSupplier depth) {
+        this.state = state;
+        this.log = log;
+        this.reader = reader;
+        this.scheduler = scheduler;
         this.channel = channel;
         this.records = records;
         this.depth = depth;
@@ -106,33 +122,30 @@ final class ScanResponder {
             scan.busy = true;
             page.setStatus(createStatus(neighbourId));
             // After the barrier the store has the outcome of every hold that the status does not count.
-            context.log()
-                    .getOpenEntry()
-                    .afterCommit(() -> finishPage(neighbourId, scan, page, Table.SEGMENT.getFirstKey()));
+            log.getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, page, Table.SEGMENT.getFirstKey()));
         } else if (known && !last.getLast() && request.getPageIndex() == last.getPageIndex() + 1) {
             scan.busy = true;
             ByteString fromKey = scan.nextKey;
-            context.store()
+            reader.store()
                     .readInBackground(
                             view -> new PageReader(page, neighbourId).readPage(view, fromKey),
-                            reader -> context.scheduler()
-                                    .schedule(0, () -> finishPage(neighbourId, scan, page, reader.nextKey)));
+                            reader -> scheduler.schedule(0, () -> finishPage(neighbourId, scan, page, reader.nextKey)));
         } else {
             sendPage(neighbourId, page.setExpired(true).build());
         }
     }
 
     private BorderStatus createStatus(String neighbourId) {
-        long nextSeq = context.state().getNextDecisionSeq();
+        long nextSeq = state.getNextDecisionSeq();
         long oldestSeq = nextSeq;
-        for (Hold hold : context.state().getHolds().getHolds()) {
+        for (Hold hold : state.getHolds().getHolds()) {
             if (BorderRecords.crossesBorder(hold, neighbourId)) {
                 oldestSeq = Math.min(oldestSeq, hold.getDecision().getSeq());
             }
         }
         return BorderStatus.newBuilder()
                 .setDepth(depth.getAsInt())
-                .setRecoveredCount(context.state().getHeader().getRecoveredCount())
+                .setRecoveredCount(state.getHeader().getRecoveredCount())
                 .setNextHoldSeq(nextSeq)
                 .setOldestHoldSeq(oldestSeq)
                 .build();

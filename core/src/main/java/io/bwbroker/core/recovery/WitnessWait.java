@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.state.Scheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,20 +14,21 @@ import java.util.Set;
 final class WitnessWait {
     private static final int MAX_DELAYED_TASK_COUNT = 16_384;
 
-    private final LeaderContext context;
+    private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final Set<String> unheardNeighbours = new HashSet<>();
     private final List<Runnable> delayedTasks = new ArrayList<>();
 
-    WitnessWait(LeaderContext context) {
-        this.context = context;
+    WitnessWait(Scheduler scheduler, BrokerEnvironment environment) {
+        this.scheduler = scheduler;
+        this.environment = environment;
     }
 
     void start(Set<String> neighbourIds, long timeoutMs) {
         unheardNeighbours.addAll(neighbourIds);
-        context.scheduler().schedule(timeoutMs, () -> {
+        scheduler.schedule(timeoutMs, () -> {
             if (isWaiting()) {
-                context.environment()
-                        .logEvent("witness_unheard", "", "serving without evidence from " + unheardNeighbours);
+                environment.logEvent("witness_unheard", "", "serving without evidence from " + unheardNeighbours);
                 unheardNeighbours.clear();
                 runDelayedTasks();
             }
@@ -53,7 +55,7 @@ final class WitnessWait {
     }
 
     private void runDelayedTasks() {
-        delayedTasks.forEach(context.scheduler()::enqueue);
+        delayedTasks.forEach(scheduler::enqueue);
         delayedTasks.clear();
     }
 }

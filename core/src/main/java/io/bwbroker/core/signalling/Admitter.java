@@ -69,7 +69,7 @@ record Admitter(
         return state.getConfig().getAdmission().getPriceScope(local);
     }
 
-    Verdict evaluate(LocalAttempt local) {
+    Verdict evaluateAttempt(LocalAttempt local) {
         Refusal refusal = checkTimes(local);
         if (refusal != null) {
             return new Verdict.Refused(refusal);
@@ -77,7 +77,7 @@ record Admitter(
         Segment replaced = local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log, signer) : null;
         Verdict verdict = state.getConfig()
                 .getAdmission()
-                .evaluate(
+                .evaluateAttempt(
                         local,
                         state.getHorizonS(),
                         replaced == null ? null : replaced.getHold().getAllocation());
@@ -105,7 +105,7 @@ record Admitter(
                 .ifPresent(linkId -> signal.setRefusal(
                         local.createRefusal(Refusal.Reason.TIMEOUT, "").setLink(linkId)));
         return signal.setMayWait(local.context().hasSiblings()
-                        && (!(evaluate(local) instanceof Verdict.Admissible admissible)
+                        && (!(evaluateAttempt(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
                 .build();
     }

@@ -68,7 +68,7 @@ record CommitHandler(
             clockGuard.recordAgreement();
         }
         if (environment.isDebugLogEnabled()) {
-            participation.entry.afterCommit(() -> environment.logEvent(
+            participation.entry.runWhenDurable(() -> environment.logEvent(
                     "committed", participation.local.getReservationId(), "payer " + participation.hold.getPayer()));
         }
     }
@@ -87,20 +87,20 @@ record CommitHandler(
                 .addAllOffers(Objects.requireNonNull(participation.downstreamOffers))
                 .addAllReceipts(participation.receipts);
         if (local.isOrigin()) {
-            // Rule 8: once every hold is committed, a later leader of the origin reaches the same decision.
-            participation.holdEntry.afterCommit(() -> sender.sendDownstream(local, commit));
+            // Rule 8: once every hold is durable, a later leader of the origin reaches the same decision.
+            participation.holdEntry.runWhenDurable(() -> sender.sendDownstream(local, commit));
         } else {
             sender.sendDownstream(local, commit);
         }
         return true;
     }
 
-    /** Rule 3: relayed only with this domain's own committed record. */
+    /** Rule 3: relayed only with this domain's own durable record. */
     void onCommitted(LocalAttempt local) {
         Participation participation = findCommitted(local);
         if (participation != null) {
             participations.remove(local);
-            participation.entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
+            participation.entry.runWhenDurable(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
         }
     }
 

@@ -65,7 +65,7 @@ final class HoldHandler {
             sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.QUEUED, local));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !tryToDecide(local)) {
             // Rule 5 was applied above: a HOLD for an attempt with a tombstone creates nothing.
-            boolean queued = admitter.usesPriority(local) && queue.add(local, scheduler.getNowMs());
+            boolean queued = admitter.usesPriority(local) && queue.add(local, scheduler.getMonotonicMs());
             if (queued) {
                 scheduler.schedule(ContentionQueue.MAX_WAIT_MS, this::scheduleQueueCheck);
             }
@@ -121,9 +121,9 @@ final class HoldHandler {
         sendAbort(local);
     }
 
-    /** Rule 8: the origin waits until its abort is committed, because a later leader would otherwise recover the attempt. */
+    /** Rule 8: the origin waits until its abort is durable, because a later leader would otherwise recover the attempt. */
     void sendAbort(LocalAttempt local) {
-        sender.sendDownstreamAfterOriginCommit(local, createSignal(Signal.Type.ABORT, local));
+        sender.sendDownstreamOnceDurableAtOrigin(local, createSignal(Signal.Type.ABORT, local));
     }
 
     /** The tombstone keeps a {@code COMMIT} from ever being acknowledged, so the attempt is never confirmed. */
@@ -142,7 +142,7 @@ final class HoldHandler {
                 && segment.getRefusal().getRule().equals(WRITE_OFF_RULE)
                 && segment.getRefusal().getReason() == Refusal.Reason.TIMEOUT;
         if (writtenOff) {
-            log.afterAppendedRecords(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
+            log.runWhenAllDurable(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
         }
         return writtenOff;
     }
@@ -170,7 +170,7 @@ final class HoldHandler {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return true;
         }
-        Verdict verdict = admitter.evaluate(local);
+        Verdict verdict = admitter.evaluateAttempt(local);
         if (!(verdict instanceof Verdict.Admissible admissible)) {
             refusals.refuseAttempt(local, ((Verdict.Refused) verdict).refusal(), Signal.Type.REFUSED);
         } else if (sender.reportIfUnreachable(local)) {
@@ -217,7 +217,7 @@ final class HoldHandler {
         if (participation.local.isOrigin()) {
             sendAnswer(participation, downstreamOffers, refusal);
         } else {
-            participation.entry.afterCommit(() -> sendAnswer(participation, downstreamOffers, refusal));
+            participation.entry.runWhenDurable(() -> sendAnswer(participation, downstreamOffers, refusal));
         }
     }
 
@@ -267,7 +267,7 @@ final class HoldHandler {
             // A PROBE under the same key may have left a tombstone meanwhile.
             if (refusals.answerIfResolved(waiter.local(), Signal.Type.REFUSED) || tryToDecide(waiter.local())) {
                 queue.remove(waiter.local());
-            } else if (scheduler.getNowMs() - waiter.enqueuedMs() >= ContentionQueue.MAX_WAIT_MS) {
+            } else if (scheduler.getMonotonicMs() - waiter.enqueuedMs() >= ContentionQueue.MAX_WAIT_MS) {
                 queue.remove(waiter.local());
                 sender.sendUpstream(waiter.local(), Signal.Type.BUSY);
             }

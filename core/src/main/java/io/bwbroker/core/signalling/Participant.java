@@ -2,13 +2,14 @@ package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.NeighbourListener;
-import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.state.LeaderContext;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -27,7 +28,7 @@ public final class Participant implements NeighbourListener {
 
     private final String domainId;
     private final int term;
-    private final KeyValueStore store;
+    private final StoreReader reader;
     private final Scheduler scheduler;
     private final ParticipationTable participations;
     private final SignalFilter filter;
@@ -42,28 +43,33 @@ public final class Participant implements NeighbourListener {
     private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. */
-    public Participant(LeaderContext context, OriginListener origin, SignalFilter filter) {
-        domainId = context.domainId();
-        term = context.term();
-        store = context.store();
-        scheduler = context.scheduler();
+    public Participant(
+            DomainState state,
+            LeaderLog log,
+            StoreReader reader,
+            Scheduler scheduler,
+            ClockGuard clockGuard,
+            BrokerEnvironment environment,
+            BrokerOptions options,
+            OriginListener origin,
+            SignalFilter filter) {
+        domainId = state.getDomainId();
+        term = log.getTerm();
+        this.reader = reader;
+        this.scheduler = scheduler;
         this.filter = filter;
-        DomainState state = context.state();
-        LeaderLog log = context.log();
-        BrokerEnvironment environment = context.environment();
+
         DecisionFactory decisions = new DecisionFactory(state, environment);
         ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
         OfferSigner signer = new OfferSigner(state.getHeader());
-        Admitter admitter = new Admitter(state, log, context.clockGuard(), environment, context.options(), signer);
+        Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer);
         participations = new ParticipationTable(scheduler);
         sender = new SignalSender(log, scheduler, environment, origin);
-        RefusalRecorder refusals = new RefusalRecorder(
-                log, decisions, sender, environment, context.options().earlyCrankback());
+        RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment, options.earlyCrankback());
         holds = new HoldHandler(participations, log, decisions, scheduler, admitter, sender, signer, refusals);
         recoveries = new RecoveryHandler(participations, log, holds, refusals);
-        releases = new ReleaseHandler(context, sender, sealer);
-        commits = new CommitHandler(
-                participations, log, context.clockGuard(), environment, sender, signer, sealer, releases);
+        releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
+        commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, sealer, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         for (Hold hold : state.getHolds().getHolds()) {
@@ -88,7 +94,7 @@ public final class Participant implements NeighbourListener {
     }
 
     /** Appends the origin's decision, in {@code record} with the new value of the reservation, and starts the commit. */
-    public void decide(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
+    public void decideAttempt(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
         Participation participation =
                 Objects.requireNonNull(participations.find(local.key()), "the origin has no hold");
         commits.appendCommit(participation, offers, List.of(), record);
@@ -181,16 +187,14 @@ public final class Participant implements NeighbourListener {
             sender.logRejection(local, signal.getType() + " from " + neighbourId + ": " + problem);
         } else if (participation != null
                 || !needsSegment(signal.getType())
-                || store.isResident(local.getSegmentKey())) {
+                || reader.isResident(local.getSegmentKey())) {
             filterAndDispatch(local, signal, participation);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
-            store.prefetch(
-                    local.getSegmentKey(),
-                    () -> scheduler.schedule(0, () -> {
-                        pendingPrefetchCount--;
-                        filterAndDispatch(local, signal, participations.find(local.key()));
-                    }));
+            reader.prefetch(local.getSegmentKey(), () -> {
+                pendingPrefetchCount--;
+                filterAndDispatch(local, signal, participations.find(local.key()));
+            });
         }
     }
 

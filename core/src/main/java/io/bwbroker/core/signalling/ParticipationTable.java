@@ -39,7 +39,7 @@ final class ParticipationTable {
 
     /** {@code local} has no participation, and {@code hold} is durable once {@code entry} is. */
     Participation add(LocalAttempt local, Hold hold, PendingEntry entry) {
-        Participation participation = new Participation(local, hold, entry, scheduler.getNowMs());
+        Participation participation = new Participation(local, hold, entry, scheduler.getMonotonicMs());
         participationsByKey.put(local.key(), participation);
         return participation;
     }

@@ -79,7 +79,7 @@ final class ProbeHandler {
             if (local.isOrigin()) {
                 sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal);
             } else {
-                entry.afterCommit(() -> sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal));
+                entry.runWhenDurable(() -> sender.sendUpstream(local, Signal.Type.PROBE_REFUSED, refusal));
             }
         }
     }
@@ -127,7 +127,7 @@ final class ProbeHandler {
             sender.sendUpstream(local, Signal.Type.OVERLOADED);
             return null;
         }
-        switch (admitter.evaluate(local)) {
+        switch (admitter.evaluateAttempt(local)) {
             case Verdict.Admissible admissible -> {
                 return admissible;
             }

@@ -21,7 +21,7 @@ record RefusalRecorder(
     boolean answerIfResolved(LocalAttempt local, Signal.Type answerType) {
         Segment segment = log.findSegment(local);
         if (segment != null && segment.hasRefusal()) {
-            log.afterAppendedRecords(() -> sender.sendUpstream(local, answerType, segment.getRefusal()));
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, answerType, segment.getRefusal()));
         }
         return segment != null;
     }
@@ -58,6 +58,6 @@ record RefusalRecorder(
             LocalAttempt local, DecisionRecord.Builder record, Refusal refusal, Signal.Type answerType) {
         log.append(LogRecord.newBuilder()
                         .setDecision(record.setAttempt(local.key()).setRefusal(refusal)))
-                .afterCommit(() -> sender.sendUpstream(local, answerType, refusal));
+                .runWhenDurable(() -> sender.sendUpstream(local, answerType, refusal));
     }
 }

@@ -4,8 +4,11 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.ledger.Billing;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
@@ -22,7 +25,13 @@ import java.util.Set;
  * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
  * clock bounds. {@code RELEASED} brings the times of the downstream domains, so both sides of a border write the same credit.
  */
-record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer sealer) {
+record ReleaseHandler(
+        DomainState state,
+        LeaderLog log,
+        ClockGuard clockGuard,
+        BrokerEnvironment environment,
+        SignalSender sender,
+        ReceiptSealer sealer) {
     /** At the origin, {@code record} carries the new value of the reservation. */
     void onRelease(
             LocalAttempt local,
@@ -30,7 +39,7 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
             List<ByteString> receipts,
             List<Disruption> disruptions,
             LogRecord.Builder record) {
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local.key());
         if (segment == null || !segment.hasHold()) {
             return;
         }
@@ -42,7 +51,7 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
             onReleased(local, Signal.getDefaultInstance());
         }
         if (!local.isLast()) {
-            sender.sendDownstreamAfterOriginCommit(
+            sender.sendDownstreamOnceDurableAtOrigin(
                     local,
                     createSignal(Signal.Type.RELEASE, local)
                             .setReleasedAtS(segment.getReleasedAtS())
@@ -53,8 +62,8 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
 
     /** Frees the allocation that {@code hold} replaces, as the hold commits. The origin's {@code RELEASE} follows for the credits. */
     void freeReplacedAllocation(Hold hold) {
-        LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), context.domainId());
-        Segment segment = Objects.requireNonNull(context.log().findSegment(old.key()));
+        LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), state.getDomainId());
+        Segment segment = Objects.requireNonNull(log.findSegment(old.key()));
         if (!segment.hasReleasedAtS()) {
             freeAllocation(
                     old,
@@ -68,9 +77,9 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
         }
     }
 
-    /** Rule 3: relayed only with this domain's own committed credit. */
+    /** Rule 3: relayed only with this domain's own durable credit. */
     void onReleased(LocalAttempt local, Signal signal) {
-        Segment segment = context.log().findSegment(local.key());
+        Segment segment = log.findSegment(local.key());
         if (segment == null || !segment.hasReleasedAtS()) {
             return;
         }
@@ -90,14 +99,14 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
                     .clearReleaseReceipts()
                     .addAllReleaseReceipts(allReceipts)
                     .build();
-            context.log().append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
+            log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
         }
         Signal released = createSignal(Signal.Type.RELEASED, local)
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
                 .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
                 .addAllReceipts(segment.getReleaseReceiptsList())
                 .build();
-        context.log().afterAppendedRecords(() -> sender.sendUpstream(local, released));
+        log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
     }
 
     private Segment freeAllocation(
@@ -106,8 +115,7 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
             long claimedTimeS,
             List<ByteString> receipts,
             LogRecord.Builder record) {
-        long releasedAtS =
-                local.isOrigin() ? claimedTimeS : context.clockGuard().boundEventTimeS(claimedTimeS);
+        long releasedAtS = local.isOrigin() ? claimedTimeS : clockGuard.boundEventTimeS(claimedTimeS);
         Segment credited = Billing.addDisruptionCredits(
                 committed, List.of(committed.getHold().getOffer()), releasedAtS);
         Segment segment = credited.toBuilder()
@@ -120,28 +128,23 @@ record ReleaseHandler(LeaderContext context, SignalSender sender, ReceiptSealer 
         ReleaseRecord release = local.isLast()
                 ? createCreditRecord(local, segment)
                 : ReleaseRecord.newBuilder().setSegment(segment).build();
-        context.log().append(record.setRelease(release)).markAwaited();
+        log.append(record.setRelease(release)).markAwaited();
         if (releasedAtS != claimedTimeS) {
-            context.environment()
-                    .logEvent(
-                            "release_time_replaced",
-                            local.getReservationId(),
-                            "released_at from " + local.getUpstreamDomain() + " differs by "
-                                    + (claimedTimeS - releasedAtS) + " s");
+            environment.logEvent(
+                    "release_time_replaced",
+                    local.getReservationId(),
+                    "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedTimeS - releasedAtS)
+                            + " s");
         }
         return segment;
     }
 
     private ReleaseRecord createCreditRecord(LocalAttempt local, Segment segment) {
         LedgerEntry credit =
-                Billing.createCredit(context.state().getHeader().getCreditCount() + 1, segment, context.getTimeMs());
-        context.log()
-                .getOpenEntry()
-                .afterCommit(() -> context.environment()
-                        .logEvent(
-                                "released",
-                                local.getReservationId(),
-                                "credit of " + credit.getAmountMicros() + " micros"));
+                Billing.createCredit(state.getHeader().getCreditCount() + 1, segment, environment.getDomainTimeMs());
+        log.getOpenEntry()
+                .runWhenDurable(() -> environment.logEvent(
+                        "released", local.getReservationId(), "credit of " + credit.getAmountMicros() + " micros"));
         return ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit).build();
     }
 }

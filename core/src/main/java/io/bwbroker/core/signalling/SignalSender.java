@@ -62,10 +62,10 @@ final class SignalSender {
         }
     }
 
-    /** Sends what the origin has decided: there once the appended records are committed, and elsewhere at once. */
-    void sendDownstreamAfterOriginCommit(LocalAttempt local, Signal.Builder signal) {
+    /** Sends what the origin has decided: there once the appended records are durable, and elsewhere at once. */
+    void sendDownstreamOnceDurableAtOrigin(LocalAttempt local, Signal.Builder signal) {
         if (local.isOrigin()) {
-            log.afterAppendedRecords(() -> sendDownstream(local, signal));
+            log.runWhenAllDurable(() -> sendDownstream(local, signal));
         } else {
             sendDownstream(local, signal);
         }

@@ -48,7 +48,7 @@ public final class ClockGuard {
         StateHeader header = state.getHeader();
         long verifiedS = Math.max(
                 header.getVerifiedTimeS(), header.getHorizonS() == 0 ? 0 : header.getHorizonS() + HORIZON_LAG_S);
-        offsetMs = (verifiedS == 0 ? environment.getDomainTimeMs() : verifiedS * 1000) - scheduler.getNowMs();
+        offsetMs = (verifiedS == 0 ? environment.getDomainTimeMs() : verifiedS * 1000) - scheduler.getMonotonicMs();
         boolean urgent = verifiedS == 0 || isHorizonInTheWay(environment.getDomainTimeMs() / 1000);
         scheduler.schedule(urgent ? 0 : options.horizonIntervalMs(), this::updateLoggedTimes);
     }
@@ -76,7 +76,7 @@ public final class ClockGuard {
     }
 
     private long getVerifiedMs() {
-        return offsetMs + scheduler.getNowMs();
+        return offsetMs + scheduler.getMonotonicMs();
     }
 
     private void updateLoggedTimes() {

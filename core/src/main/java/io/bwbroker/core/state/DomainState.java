@@ -126,7 +126,7 @@ public final class DomainState {
         return loads.overlaps;
     }
 
-    /** Returns an entry of one record, for {@link #applyCommittedEntry}. */
+    /** Returns an entry of one record, for {@link #applyDurableEntry}. */
     public static byte[] serializeEntry(LogRecord.Builder record) {
         return LogEntry.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
@@ -136,7 +136,7 @@ public final class DomainState {
     }
 
     /** Applies a committed entry that this node did not append as the current leader. */
-    public void applyCommittedEntry(byte[] serializedEntry) {
+    public void applyDurableEntry(byte[] serializedEntry) {
         LogEntry entry;
         try {
             CodedInputStream input = CodedInputStream.newInstance(serializedEntry);
@@ -146,12 +146,12 @@ public final class DomainState {
             throw new IllegalStateException("a committed log entry is malformed", e);
         }
         checkFormatVersion("a log entry", entry.getFormatVersion());
-        Transaction committedTransaction = new Transaction.Direct(store, entry.getTimeMs());
+        Transaction durableTransaction = new Transaction.Direct(store, entry.getTimeMs());
         for (LogRecord record : entry.getRecordsList()) {
-            applyRecord(record, committedTransaction);
+            applyRecord(record, durableTransaction);
         }
         if (entry.getRecordsCount() > 0) {
-            writeHeader(committedTransaction);
+            writeHeader(durableTransaction);
         }
     }
 
@@ -159,7 +159,7 @@ public final class DomainState {
         applier.applyRecord(record, transaction);
     }
 
-    String getDomainId() {
+    public String getDomainId() {
         return domainId;
     }
 
@@ -175,8 +175,8 @@ public final class DomainState {
         header.clear().mergeFrom(earlierHeader);
     }
 
-    void setUncommittedActions(Supplier<Stream<Runnable>> actions) {
-        loads.setUncommittedActions(actions);
+    void setPendingActions(Supplier<Stream<Runnable>> actions) {
+        loads.setPendingActions(actions);
     }
 
     void putConfig(DomainConfig newConfig, Transaction transaction) {
@@ -184,7 +184,7 @@ public final class DomainState {
         activateConfig(config.withMessage(newConfig));
         transaction.onRollback(() -> activateConfig(previous));
         transaction.put(Table.CONFIG.getFirstKey(), newConfig);
-        transaction.onCommit(() -> configListener.accept(newConfig));
+        transaction.onDurable(() -> configListener.accept(newConfig));
     }
 
     private void activateConfig(ActiveConfig newConfig) {

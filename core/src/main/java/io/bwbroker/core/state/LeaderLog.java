@@ -21,9 +21,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The uncommitted end of the log during one term of leadership. A record changes the in-memory state when it is
- * appended, so that admission sees it, and the store when it commits. Whatever is derived from the state must therefore
- * wait for a commit before it leaves the node as a binding answer.
+ * The pending end of the log during one term of leadership. A record changes the in-memory state when it is
+ * appended, so that admission sees it, and the store when it is durable. Whatever is derived from the state must therefore
+ * wait for a durable entry before it leaves the node as a binding answer.
  */
 public final class LeaderLog {
     public static final int MAX_ATOMIC_BYTES = 3 << 20;
@@ -31,21 +31,27 @@ public final class LeaderLog {
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
     private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
+    private final int term;
     private final DomainState state;
     private final KeyValueStore store;
     private final LongSupplier clockMs;
-    private final Map<ByteString, MessageLite> uncommittedRows = new HashMap<>();
+    private final Map<ByteString, MessageLite> pendingRows = new HashMap<>();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
     private boolean atomic;
 
-    public LeaderLog(DomainState state, KeyValueStore store, LongSupplier clockMs) {
+    public LeaderLog(int term, DomainState state, KeyValueStore store, LongSupplier clockMs) {
+        this.term = term;
         this.clockMs = clockMs;
         this.state = state;
         this.store = store;
-        state.setUncommittedActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
+        state.setPendingActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
                 .flatMap(entry -> entry.getRollbackActions().stream()));
+    }
+
+    public int getTerm() {
+        return term;
     }
 
     public PendingEntry append(LogRecord.Builder builder) {
@@ -58,7 +64,7 @@ public final class LeaderLog {
     }
 
     /**
-     * Returns an entry that is proposed after this call. Its commit shows that everything read so far is committed,
+     * Returns an entry that is proposed after this call. Its completion shows that everything read so far is durable,
      * and that this node was still the leader.
      */
     public PendingEntry getOpenEntry() {
@@ -67,7 +73,7 @@ public final class LeaderLog {
             if (entry != null) {
                 state.writeHeader(entry);
             }
-            entry = new PendingEntry(uncommittedRows, clockMs.getAsLong());
+            entry = new PendingEntry(pendingRows, clockMs.getAsLong());
             StateHeader header = state.getHeader();
             entry.onRollback(() -> state.resetHeader(header));
             unproposedEntries.add(entry);
@@ -88,13 +94,13 @@ public final class LeaderLog {
         return find(groupKey, Group.parser());
     }
 
-    /** Runs {@code action} once every record appended so far is committed. It proves no leadership. */
-    public void afterAppendedRecords(Runnable action) {
+    /** Runs {@code action} once every record appended so far is durable. It proves no leadership. */
+    public void runWhenAllDurable(Runnable action) {
         PendingEntry last = unproposedEntries.isEmpty() ? proposedEntries.peekLast() : unproposedEntries.peekLast();
         if (last == null) {
             action.run();
         } else {
-            last.afterCommit(action);
+            last.runWhenDurable(action);
         }
     }
 
@@ -137,23 +143,23 @@ public final class LeaderLog {
         return entry.serialize();
     }
 
-    public void commitOldestEntry() {
+    public void completeOldestEntry() {
         PendingEntry entry = proposedEntries.removeFirst();
         backlogBytes -= entry.getSizeBytes();
-        entry.commit(store);
+        entry.writeToStore(store);
     }
 
-    /** Reverts the state to that of the committed log. */
+    /** Reverts the state to that of the durable log. */
     public void rollBack() {
         unproposedEntries.reversed().forEach(PendingEntry::rollBack);
         proposedEntries.reversed().forEach(PendingEntry::rollBack);
-        state.setUncommittedActions(Stream::empty);
+        state.setPendingActions(Stream::empty);
     }
 
     /** Returns the row of {@code key}, as the appended records leave it. */
     @SuppressWarnings("unchecked")
     public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
-        MessageLite row = uncommittedRows.get(key);
+        MessageLite row = pendingRows.get(key);
         return row != null ? (T) row : store.get(key, parser);
     }
 }

@@ -45,7 +45,7 @@ final class LoadTable {
     /** The horizon of the calendars. It follows that of the header when its record commits. */
     private long prunedUntilS;
     /** The rollback actions of the records that this node has applied as the leader and that are not committed. */
-    private Supplier<Stream<Runnable>> uncommittedActions = Stream::empty;
+    private Supplier<Stream<Runnable>> pendingActions = Stream::empty;
 
     LoadTable(KeyValueView store) {
         this.store = store;
@@ -59,8 +59,8 @@ final class LoadTable {
         return prunedUntilS;
     }
 
-    void setUncommittedActions(Supplier<Stream<Runnable>> actions) {
-        uncommittedActions = actions;
+    void setPendingActions(Supplier<Stream<Runnable>> actions) {
+        pendingActions = actions;
     }
 
     /** Reads the store. The links must have their capacities. */
@@ -115,7 +115,7 @@ final class LoadTable {
         });
         scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
         overlaps.subtractLoads();
-        uncommittedActions.get().forEach(action -> {
+        pendingActions.get().forEach(action -> {
             if (action instanceof Reversal(var _, Hold hold, Transition transition)) {
                 addLoad(hold.getAllocation(), transition.totalSign, transition.committedSign);
             }

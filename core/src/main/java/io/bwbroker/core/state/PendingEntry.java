@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A log entry of the leader that is not known to be committed, with its deferred store writes and its waiters. */
+/** A log entry of the leader that is not known to be durable, with its deferred store writes and its waiters. */
 public final class PendingEntry implements Transaction {
     private enum Kind {
         APPEND,
@@ -19,22 +19,22 @@ public final class PendingEntry implements Transaction {
         PUT_FINAL
     }
 
-    /** A null value is a delete. A {@code visible} row is in {@code uncommittedRows}. */
+    /** A null value is a delete. A {@code visible} row is in {@code pendingRows}. */
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
-    private final Map<ByteString, MessageLite> uncommittedRows;
+    private final Map<ByteString, MessageLite> pendingRows;
     private final long timeMs;
     private final List<Write> writes = new ArrayList<>();
     private final List<Runnable> rollbackActions = new ArrayList<>();
-    private final List<Runnable> commitActions = new ArrayList<>();
+    private final List<Runnable> durableActions = new ArrayList<>();
     private final List<LogRecord> records = new ArrayList<>();
     private int sizeBytes;
     private boolean awaited;
-    private boolean committed;
+    private boolean durable;
 
-    /** {@code uncommittedRows} makes the rows that handlers look up readable until they reach the store. */
-    PendingEntry(Map<ByteString, MessageLite> uncommittedRows, long timeMs) {
-        this.uncommittedRows = uncommittedRows;
+    /** {@code pendingRows} makes the rows that handlers look up readable until they reach the store. */
+    PendingEntry(Map<ByteString, MessageLite> pendingRows, long timeMs) {
+        this.pendingRows = pendingRows;
         this.timeMs = timeMs;
     }
 
@@ -48,13 +48,13 @@ public final class PendingEntry implements Transaction {
         awaited = true;
     }
 
-    /** Runs {@code action} once the entry is committed, at once if it is, and never if leadership is lost first. */
-    public void afterCommit(Runnable action) {
-        if (committed) {
+    /** Runs {@code action} once the entry is durable, at once if it is, and never if leadership is lost first. */
+    public void runWhenDurable(Runnable action) {
+        if (durable) {
             action.run();
         } else {
             awaited = true;
-            commitActions.add(action);
+            durableActions.add(action);
         }
     }
 
@@ -62,7 +62,7 @@ public final class PendingEntry implements Transaction {
     public void append(ByteString key, MessageLite value, boolean visible) {
         writes.add(new Write(key, value, Kind.APPEND, visible));
         if (visible) {
-            uncommittedRows.put(key, value);
+            pendingRows.put(key, value);
         }
     }
 
@@ -74,13 +74,13 @@ public final class PendingEntry implements Transaction {
     @Override
     public void put(ByteString key, MessageLite value) {
         writes.add(new Write(key, value, Kind.PUT, true));
-        uncommittedRows.put(key, value);
+        pendingRows.put(key, value);
     }
 
     @Override
     public void putFinal(ByteString key, MessageLite value) {
         writes.add(new Write(key, value, Kind.PUT_FINAL, true));
-        uncommittedRows.put(key, value);
+        pendingRows.put(key, value);
     }
 
     @Override
@@ -94,8 +94,8 @@ public final class PendingEntry implements Transaction {
     }
 
     @Override
-    public void onCommit(Runnable action) {
-        commitActions.add(action);
+    public void onDurable(Runnable action) {
+        durableActions.add(action);
     }
 
     void addRecord(LogRecord record) {
@@ -120,7 +120,7 @@ public final class PendingEntry implements Transaction {
                 .toByteArray();
     }
 
-    void commit(KeyValueStore store) {
+    void writeToStore(KeyValueStore store) {
         for (Write write : writes) {
             if (write.value == null) {
                 store.delete(write.key);
@@ -134,19 +134,19 @@ public final class PendingEntry implements Transaction {
                 store.put(write.key, write.value);
             }
             // By identity: a later entry may have written an equal value, with another one in between.
-            if (write.visible && uncommittedRows.get(write.key) == write.value) {
-                uncommittedRows.remove(write.key);
+            if (write.visible && pendingRows.get(write.key) == write.value) {
+                pendingRows.remove(write.key);
             }
         }
-        committed = true;
-        for (int i = 0; i < commitActions.size(); i++) {
-            commitActions.get(i).run();
+        durable = true;
+        for (int i = 0; i < durableActions.size(); i++) {
+            durableActions.get(i).run();
         }
         // A hold refers to its entry for as long as it lives.
         writes.clear();
         records.clear();
         rollbackActions.clear();
-        commitActions.clear();
+        durableActions.clear();
     }
 
     List<Runnable> getRollbackActions() {

@@ -53,7 +53,7 @@ record RecordApplier(
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
             case HORIZON_S -> {
                 header.setHorizonS(record.getHorizonS());
-                transaction.onCommit(() -> loads.moveHorizon(record.getHorizonS()));
+                transaction.onDurable(() -> loads.moveHorizon(record.getHorizonS()));
             }
             case DOCUMENT ->
                 transaction.put(Table.DOCUMENT.createKey(record.getDocument().getNameBytes()), record.getDocument());

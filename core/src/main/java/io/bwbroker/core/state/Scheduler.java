@@ -33,7 +33,7 @@ public final class Scheduler {
             if (!scheduled) {
                 scheduled = true;
                 // Aligned, so that all checks share one wake-up.
-                schedule(INTERVAL_MS - getNowMs() % INTERVAL_MS, this::runCheck);
+                schedule(INTERVAL_MS - getMonotonicMs() % INTERVAL_MS, this::runCheck);
             }
         }
 
@@ -54,12 +54,12 @@ public final class Scheduler {
         this.monotonicClockMs = monotonicClockMs;
     }
 
-    public long getNowMs() {
+    public long getMonotonicMs() {
         return monotonicClockMs.getAsLong();
     }
 
     public void schedule(long delayMs, Runnable action) {
-        timers.add(new Timer(getNowMs() + delayMs, timerCount++, action));
+        timers.add(new Timer(getMonotonicMs() + delayMs, timerCount++, action));
     }
 
     /** Runs {@code task} after the current handler has returned. */
@@ -80,12 +80,12 @@ public final class Scheduler {
 
     /** Returns the milliseconds until the next timer is due, or {@code Long.MAX_VALUE}. */
     public long getTimerDelayMs() {
-        return timers.isEmpty() ? Long.MAX_VALUE : Math.max(0, timers.element().dueMs - getNowMs());
+        return timers.isEmpty() ? Long.MAX_VALUE : Math.max(0, timers.element().dueMs - getMonotonicMs());
     }
 
     /** Runs the timers that are due, and returns {@link #getTimerDelayMs}. */
     public long runTimers() {
-        long nowMs = getNowMs();
+        long nowMs = getMonotonicMs();
         while (!timers.isEmpty() && timers.element().dueMs <= nowMs) {
             timers.remove().action.run();
             runTasks();

@@ -9,7 +9,7 @@ interface Transaction {
     /** Returns {@code LogEntry.time_ms}. */
     long getTimeMs();
 
-    /** As {@link KeyValueStore#append}. Only a {@code visible} row can be looked up before it is committed. */
+    /** As {@link KeyValueStore#append}. Only a {@code visible} row can be looked up before it is durable. */
     void append(ByteString key, MessageLite value, boolean visible);
 
     void insert(ByteString key, MessageLite value);
@@ -23,10 +23,10 @@ interface Transaction {
     /** {@code action} reverts an in-memory change. Actions run in reverse order if the records never commit. */
     void onRollback(Runnable action);
 
-    /** {@code action} runs once the records are committed. */
-    void onCommit(Runnable action);
+    /** {@code action} runs once the records are durable. */
+    void onDurable(Runnable action);
 
-    /** For records that are already committed. */
+    /** For records that are already durable. */
     record Direct(KeyValueStore store, long timeMs) implements Transaction {
         @Override
         public long getTimeMs() {
@@ -62,7 +62,7 @@ interface Transaction {
         public void onRollback(Runnable action) {}
 
         @Override
-        public void onCommit(Runnable action) {
+        public void onDurable(Runnable action) {
             action.run();
         }
     }

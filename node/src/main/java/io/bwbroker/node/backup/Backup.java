@@ -96,7 +96,7 @@ public final class Backup implements AutoCloseable {
     }
 
     private void applyRecord(LogRecord.Builder record) {
-        state.applyCommittedEntry(DomainState.serializeEntry(record));
+        state.applyDurableEntry(DomainState.serializeEntry(record));
         scratch.getStore().markApplied(LogPosition.START);
     }
 

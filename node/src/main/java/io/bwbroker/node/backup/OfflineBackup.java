@@ -33,7 +33,7 @@ public final class OfflineBackup {
             ReplicaStore store = scratch.getStore();
             Backup.copyStore(replica.getStore(), store, replica.getStore().getAppliedPosition());
             DomainState state = new DomainState(domainId, store, _ -> {});
-            replica.replayLog(store, state::applyCommittedEntry);
+            replica.replayLog(store, state::applyDurableEntry);
             Preconditions.checkState(state.isBootstrapped(), "data directory %s has never been used", dataDirectory);
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 JsonGenerator json = Json.createGenerator(output);

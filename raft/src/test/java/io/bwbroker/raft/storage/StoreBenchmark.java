@@ -37,7 +37,7 @@ public final class StoreBenchmark {
         try (RocksStore store = RocksStore.open(directory, stateThread)) {
             reportPhase("create");
             DomainState state = new DomainState(TransitLog.DOMAIN_ID, store, _ -> {});
-            state.applyCommittedEntry(TransitLog.createBootstrapEntry());
+            state.applyDurableEntry(TransitLog.createBootstrapEntry());
             for (int phase = 1; phase <= 4; phase++) {
                 applySetups(state, store, requestCount / 4);
                 reportPhase("apply up to setup " + phase * (requestCount / 4));
@@ -73,7 +73,7 @@ public final class StoreBenchmark {
             }
             long startNanos = THREADS.getCurrentThreadCpuTime();
             allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
-            state.applyCommittedEntry(entry);
+            state.applyDurableEntry(entry);
             store.markApplied(new LogPosition(store.getAppliedPosition().offset() + 1, 1));
             allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
             lookupNanos += startNanos;

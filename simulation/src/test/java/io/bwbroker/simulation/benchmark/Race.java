@@ -9,8 +9,8 @@ import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.Outcomes;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.Conditions;
@@ -60,7 +60,7 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
                 federation, Conditions.createFaultless(hopDelayUs, replicationRoundUs), AbstractGroup::new, Set.of());
         Scheduler scheduler = federation.getScheduler();
         long startUs = scheduler.getTimeUs();
-        List<Call<Reservation>> calls = new ArrayList<>();
+        List<ClientCall<Reservation>> calls = new ArrayList<>();
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         for (int i = 0; i < RACER_COUNT; i++) {
             ReservationRequest request = createRequest(random);
@@ -76,7 +76,7 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
         int falseRefusalCount = 0;
         int timeoutCount = 0;
         long lastAnswerUs = 0;
-        for (Call<Reservation> call : calls) {
+        for (ClientCall<Reservation> call : calls) {
             Reservation reservation = call.getValue();
             verify(!Outcomes.isPending(reservation), "a racer is still pending: %s", reservation);
             lastAnswerUs = Math.max(lastAnswerUs, call.getReplyTimeUs() - startUs);

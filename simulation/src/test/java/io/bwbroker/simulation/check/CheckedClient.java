@@ -29,7 +29,7 @@ public final class CheckedClient {
 
     private final Federation federation;
     private final FederationModel model;
-    private final List<Call<?>> calls = new ArrayList<>();
+    private final List<ClientCall<?>> calls = new ArrayList<>();
     /** The most advanced reservation that any reply has shown, by reservation ID. */
     private final Map<String, Reservation> observations = new HashMap<>();
 
@@ -42,7 +42,7 @@ public final class CheckedClient {
         return originId + '/' + CUSTOMER + '/' + requestId;
     }
 
-    public Call<Reservation> reserve(SimulatedNode node, String requestId, ReservationRequest request) {
+    public ClientCall<Reservation> reserve(SimulatedNode node, String requestId, ReservationRequest request) {
         return callForReservation(
                 node,
                 "reserve",
@@ -52,7 +52,7 @@ public final class CheckedClient {
     }
 
     /** The members of a reply are checked as the replies to single calls are. */
-    public Call<GroupStatus> reserveGroup(
+    public ClientCall<GroupStatus> reserveGroup(
             SimulatedNode node, String groupId, Map<String, ReservationRequest> requests) {
         String originId = node.getDomain().getId();
         Map<String, Reservation> earlier = Map.copyOf(observations);
@@ -80,7 +80,7 @@ public final class CheckedClient {
                 });
     }
 
-    public Call<Reservation> getReservation(SimulatedNode node, String requestId) {
+    public ClientCall<Reservation> getReservation(SimulatedNode node, String requestId) {
         return callForReservation(
                 node,
                 "get",
@@ -89,12 +89,12 @@ public final class CheckedClient {
                 callback -> node.getBroker().getReservation(CUSTOMER, requestId, callback));
     }
 
-    public Call<Reservation> release(SimulatedNode node, String requestId) {
+    public ClientCall<Reservation> release(SimulatedNode node, String requestId) {
         return callForReservation(
                 node, "release", requestId, null, callback -> node.getBroker().release(CUSTOMER, requestId, callback));
     }
 
-    public Call<Reservation> quote(SimulatedNode node, ReservationRequest request) {
+    public ClientCall<Reservation> quote(SimulatedNode node, ReservationRequest request) {
         return startCall(node, "quote", callback -> node.getBroker().quote(CUSTOMER, request, callback), reply -> {
             if (reply instanceof Reply.Success<Reservation>(Reservation quote)) {
                 verify(!Outcomes.isPending(quote), "a quote is pending: %s", quote);
@@ -103,7 +103,7 @@ public final class CheckedClient {
         });
     }
 
-    public Call<DomainConfig> changeConfig(SimulatedNode node, ConfigChange change) {
+    public ClientCall<DomainConfig> changeConfig(SimulatedNode node, ConfigChange change) {
         return startCall(
                 node,
                 "changeConfig",
@@ -116,13 +116,13 @@ public final class CheckedClient {
     }
 
     /** Makes a call whose reply only has to come in time. */
-    public <T> Call<T> callBroker(
+    public <T> ClientCall<T> callBroker(
             SimulatedNode node, String name, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
         return startCall(node, name, callback -> invocation.accept(node.getBroker(), callback), _ -> {});
     }
 
     /** Reads the number of charges, which must lie between the committed counts at the call and at the reply. */
-    public Call<Long> readChargeCount(SimulatedNode node) {
+    public ClientCall<Long> readChargeCount(SimulatedNode node) {
         long minCount = getOrigin(node).getChargeCount();
         return startCall(
                 node,
@@ -141,7 +141,7 @@ public final class CheckedClient {
 
     /** Requires a reply to every call whose node has not crashed. */
     public void checkAllAnswered() {
-        for (Call<?> call : calls) {
+        for (ClientCall<?> call : calls) {
             verify(
                     call.isAnswered() || call.node.isStopped(),
                     "%s never answered the call of timeMs=%s",
@@ -150,7 +150,7 @@ public final class CheckedClient {
         }
     }
 
-    private Call<Reservation> callForReservation(
+    private ClientCall<Reservation> callForReservation(
             SimulatedNode node,
             String name,
             String requestId,
@@ -208,9 +208,9 @@ public final class CheckedClient {
         }
     }
 
-    private <T> Call<T> startCall(
+    private <T> ClientCall<T> startCall(
             SimulatedNode node, String name, Consumer<Consumer<Reply<T>>> invocation, Consumer<Reply<T>> check) {
-        Call<T> call = new Call<>(node);
+        ClientCall<T> call = new ClientCall<>(node);
         calls.add(call);
         node.execute(() -> {
             federation.trace("%s is called: %s", node, name);

@@ -49,32 +49,32 @@ public final class RecoveryChecker implements Observer {
         }
     }
 
-    public Call<Reservation> reserve(String originId, String requestId, ReservationRequest request) {
+    public ClientCall<Reservation> reserve(String originId, String requestId, ReservationRequest request) {
         return callForReservation(
                 originId,
                 requestId,
                 (node, callback) -> node.getBroker().reserve(CheckedClient.CUSTOMER, requestId, request, callback));
     }
 
-    public Call<Reservation> release(String originId, String requestId) {
+    public ClientCall<Reservation> release(String originId, String requestId) {
         return callForReservation(
                 originId,
                 requestId,
                 (node, callback) -> node.getBroker().release(CheckedClient.CUSTOMER, requestId, callback));
     }
 
-    public Call<RecoveryReport> getRecovery(String domainId) {
+    public ClientCall<RecoveryReport> getRecovery(String domainId) {
         return callLeader(domainId, (node, callback) -> node.getBroker().getRecovery(callback));
     }
 
-    public Call<RecoveryReport> resume(String domainId, boolean force) {
+    public ClientCall<RecoveryReport> resume(String domainId, boolean force) {
         return callLeader(domainId, (node, callback) -> node.getBroker().resumeAdmission("operator", force, callback));
     }
 
     /** The call stays unanswered if the domain has no leader. */
-    public <T> Call<T> callLeader(String domainId, BiConsumer<SimulatedNode, Consumer<Reply<T>>> invocation) {
+    public <T> ClientCall<T> callLeader(String domainId, BiConsumer<SimulatedNode, Consumer<Reply<T>>> invocation) {
         List<SimulatedNode> leaders = federation.getDomain(domainId).listLeaders();
-        Call<T> call = new Call<>(leaders.isEmpty() ? null : leaders.getLast());
+        ClientCall<T> call = new ClientCall<>(leaders.isEmpty() ? null : leaders.getLast());
         if (call.node != null) {
             call.node.execute(() -> invocation.accept(call.node, reply -> {
                 call.reply = reply;
@@ -90,7 +90,7 @@ public final class RecoveryChecker implements Observer {
         List<String> chargedIds = new ArrayList<>();
         for (SimulatedDomain domain : federation.listDomains()) {
             DomainView view = domain.getLeader().getBroker().getLocalView();
-            Call<RecoveryReport> recovery = getRecovery(domain.getId());
+            ClientCall<RecoveryReport> recovery = getRecovery(domain.getId());
             federation.getScheduler().runForMs(1_000);
             verify(!view.getCounts().hasRecovery(), "%s is in %s", domain.getId(), recovery.getReply());
             verify(view.listHolds().isEmpty(), "%s has leaked the holds %s", domain.getId(), view.listHolds());
@@ -118,7 +118,7 @@ public final class RecoveryChecker implements Observer {
         new CheckedFederation(federation, model, null).checkReplicasAgree();
     }
 
-    private Call<Reservation> callForReservation(
+    private ClientCall<Reservation> callForReservation(
             String originId, String requestId, BiConsumer<SimulatedNode, Consumer<Reply<Reservation>>> invocation) {
         String id = CheckedClient.getReservationId(originId, requestId);
         Reservation earlier = confirmations.get(id);

@@ -13,9 +13,9 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
-import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.Outcomes;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -180,7 +180,7 @@ final class RandomWorkload {
     /** Repeats every setup in the healed federation, and requires a final answer that is no timeout for new ones. */
     void checkRetriesAreFinal() {
         for (Setup setup : setups) {
-            Call<Reservation> call =
+            ClientCall<Reservation> call =
                     client.reserve(federation.getDomain(setup.originId).getLeader(), setup.requestId, setup.request);
             verify(scheduler.runUntil(call::isAnswered, 6_000), "the retry of %s got no answer", setup);
             boolean isFinal = switch (call.getReply()) {

@@ -14,7 +14,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
@@ -190,12 +190,12 @@ class ClockTest {
     }
 
     private static Reply<DomainConfig> lowerCapacity(Scenario scenario) {
-        Call<DomainConfig> call = scenario.client.changeConfig(
+        ClientCall<DomainConfig> call = scenario.client.changeConfig(
                 scenario.getLeader("d1"),
                 ConfigChange.newBuilder()
                         .setSetCapacity(FederationSpec.createCapacity("l0", 1_000))
                         .build());
-        scenario.settle();
+        scenario.runUntilSettled();
         return call.getReply();
     }
 
@@ -213,13 +213,13 @@ class ClockTest {
 
         // While it is isolated, the leader knows no majority time.
         owner.setIsolated(leader.getIndex(), true);
-        Call<DomainConfig> call = scenario.client.changeConfig(
+        ClientCall<DomainConfig> call = scenario.client.changeConfig(
                 leader,
                 ConfigChange.newBuilder()
                         .setSetCapacity(FederationSpec.createCapacity("l0", 1_000))
                         .build());
         owner.setIsolated(leader.getIndex(), false);
-        scenario.settle();
+        scenario.runUntilSettled();
 
         assertThat(call.getReply())
                 .isInstanceOfSatisfying(

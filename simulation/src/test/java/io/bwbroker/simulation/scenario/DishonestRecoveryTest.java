@@ -25,13 +25,13 @@ class DishonestRecoveryTest {
 
     @ParameterizedTest
     @CsvSource({"d0,d1", "d1,d0"})
-    void adoptsOnlyWhatItHasSigned(String restoredId, String liarId) {
+    void adoptsOnlyWhatItHasSigned(String restoredId, String dishonestId) {
         Snapshot backup = scenario.createSnapshot(restoredId);
         scenario.reserve("kept", 8_000);
         scenario.reserve("released", 8_000);
         scenario.await(scenario.checker.release("d0", "released"));
         List<BorderRecord> honestRecords = new ArrayList<>();
-        rewritePages(liarId, records -> {
+        rewritePages(dishonestId, records -> {
             honestRecords.addAll(records);
             List<BorderRecord> forged = new ArrayList<>();
             for (BorderRecord record : records) {

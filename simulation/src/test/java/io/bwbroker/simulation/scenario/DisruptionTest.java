@@ -26,8 +26,8 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
-import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedNode;
@@ -172,7 +172,7 @@ class DisruptionTest {
         assertThat(writeOff("d1", "d0").getReply()).isInstanceOf(Reply.Failure.class);
         disconnect("d1", "d0");
 
-        Call<Reservation> blocked =
+        ClientCall<Reservation> blocked =
                 scenario.client.reserve(scenario.getLeader("d1"), "blocked", Scenario.createRequest("d1", "d2", 1));
         scenario.runForMs(4_500);
         assertThat(blocked.getValue().getRefusal())
@@ -212,8 +212,8 @@ class DisruptionTest {
                 ConfigChange.newBuilder().setRemoveDescriptor("d1").build());
         for (boolean used : List.of(true, false)) {
             for (ConfigChange removal : removals) {
-                Call<DomainConfig> call = scenario.client.changeConfig(scenario.getLeader("d2"), removal);
-                scenario.settle();
+                ClientCall<DomainConfig> call = scenario.client.changeConfig(scenario.getLeader("d2"), removal);
+                scenario.runUntilSettled();
                 assertThat(call.getReply() instanceof Reply.Failure).isEqualTo(used);
             }
             scenario.release("old");
@@ -231,9 +231,10 @@ class DisruptionTest {
     @Test
     void pollWaitsForTheNextEventOfItsOwnFeed() {
         book(request());
-        Call<List<Event>> own =
+        ClientCall<List<Event>> own =
                 call("d0", (broker, callback) -> broker.listEvents(CheckedClient.CUSTOMER, 1, 2_000, callback));
-        Call<List<Event>> other = call("d0", (broker, callback) -> broker.listEvents("jelvan", 0, 2_000, callback));
+        ClientCall<List<Event>> other =
+                call("d0", (broker, callback) -> broker.listEvents("jelvan", 0, 2_000, callback));
         assertThat(own.isAnswered()).isFalse();
 
         scenario.release("old");
@@ -277,14 +278,14 @@ class DisruptionTest {
                 .getValue();
     }
 
-    private Call<Termination> terminate(String domainId) {
-        Call<Termination> call = call(
+    private ClientCall<Termination> terminate(String domainId) {
+        ClientCall<Termination> call = call(
                 domainId, (broker, callback) -> broker.terminate("operator", "d0/jelvane/old", "unpaid", callback));
         scenario.runForMs(3_100);
         return call;
     }
 
-    private Call<WriteOffResult> writeOff(String domainId, String neighbourId) {
+    private ClientCall<WriteOffResult> writeOff(String domainId, String neighbourId) {
         scenario.checked.model().markWrittenOff(neighbourId);
         return call(domainId, (broker, callback) -> broker.writeOff("operator", neighbourId, "insolvent", callback));
     }
@@ -292,12 +293,12 @@ class DisruptionTest {
     private void disconnect(String domainId, String neighbourId) {
         SimulatedNode leader = scenario.getLeader(domainId);
         leader.execute(() -> leader.getBroker().onNeighbourDisconnected(neighbourId));
-        scenario.settle();
+        scenario.runUntilSettled();
     }
 
-    private <T> Call<T> call(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
-        Call<T> call = scenario.client.callBroker(scenario.getLeader(domainId), "call", invocation);
-        scenario.settle();
+    private <T> ClientCall<T> call(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
+        ClientCall<T> call = scenario.client.callBroker(scenario.getLeader(domainId), "call", invocation);
+        scenario.runUntilSettled();
         return call;
     }
 

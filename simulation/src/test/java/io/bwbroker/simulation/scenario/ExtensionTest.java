@@ -8,7 +8,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -41,11 +41,11 @@ class ExtensionTest {
 
     @Test
     void racingExtensionsFollowEachOther() {
-        List<Call<Reservation>> calls = Stream.of("a", "b", "c", "b")
+        List<ClientCall<Reservation>> calls = Stream.of("a", "b", "c", "b")
                 .map(id -> scenario.client.reserve(
                         scenario.getLeader("d0"), id, createExtension("feed").build()))
                 .toList();
-        scenario.settle();
+        scenario.runUntilSettled();
 
         assertThat(calls)
                 .extracting(call -> call.getValue().getStartS() - endS)
@@ -57,7 +57,7 @@ class ExtensionTest {
         scenario.dropTypes(Signal.Type.HELD);
         extend("a", "feed");
         scenario.crashLeader("d0");
-        Call<Reservation> second = extend("b", "feed");
+        ClientCall<Reservation> second = extend("b", "feed");
         scenario.finishAndExpect("a", Phase.CONFIRMED);
 
         assertThat(second.getValue().getStartS()).isEqualTo(endS + 1_800);
@@ -84,7 +84,7 @@ class ExtensionTest {
         assertThat(scenario.reserve("ended", request).getReply()).asString().contains("INVALID", "already ended");
     }
 
-    private Call<Reservation> extend(String requestId, String baseId) {
+    private ClientCall<Reservation> extend(String requestId, String baseId) {
         return scenario.reserve(requestId, createExtension(baseId));
     }
 

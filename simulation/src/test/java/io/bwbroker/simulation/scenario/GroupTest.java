@@ -10,7 +10,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ class GroupTest {
 
     @Test
     void groupThatExceedsALinkIsRefusedWithoutCharges() {
-        Call<GroupStatus> call = reserve("d0", "g", createRequests("g", "d0", "d2", 4, 3_000));
+        ClientCall<GroupStatus> call = reserve("d0", "g", createRequests("g", "d0", "d2", 4, 3_000));
         scenario.runForMs(2_000);
 
         assertThat(call.getValue().getReservationsList())
@@ -48,7 +48,7 @@ class GroupTest {
                 Scenario.createRequest("d0", "d2", 2_000).toBuilder()
                         .setDiverseFrom("feed")
                         .build());
-        Call<GroupStatus> call = reserve("d0", "g", requests);
+        ClientCall<GroupStatus> call = reserve("d0", "g", requests);
         scenario.runForMs(2_000);
 
         assertThat(call.getValue().getReservationsList())
@@ -61,7 +61,7 @@ class GroupTest {
     @EnumSource
     void racingGroupsFromBothEndsFillTheLinks(ContentionPolicy policy) {
         scenario = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT.withContentionPolicy(policy), Set.of());
-        List<Call<GroupStatus>> calls = new ArrayList<>();
+        List<ClientCall<GroupStatus>> calls = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
             String originId = index % 2 == 0 ? "d0" : "d2";
             calls.add(reserve(
@@ -87,7 +87,7 @@ class GroupTest {
     void commitWaitsForTheDecisionAndANewLeaderStartsAgain() {
         scenario.dropTypes(Signal.Type.HELD);
         reserve("d0", "g", createRequests("g", "d0", "d2", 3, 3_000));
-        scenario.settle();
+        scenario.runUntilSettled();
         scenario.blockCommits("d0");
         scenario.dropTypes();
         scenario.runForMs(1_000);
@@ -101,7 +101,7 @@ class GroupTest {
     @Test
     void wholeMatchMovesOnFullLinks() {
         reserve("d0", "g", createRequests("g", "d0", "d2", 5, 2_000));
-        scenario.settle();
+        scenario.runUntilSettled();
         Map<String, ReservationRequest> moves = new LinkedHashMap<>();
         for (int index = 0; index < 5; index++) {
             moves.put(
@@ -111,7 +111,7 @@ class GroupTest {
                             .setDurationS(7_200)
                             .build());
         }
-        Call<GroupStatus> call = reserve("d0", "moved", moves);
+        ClientCall<GroupStatus> call = reserve("d0", "moved", moves);
         scenario.runForMs(300);
 
         assertThat(call.getValue().getReservationsList())
@@ -123,18 +123,18 @@ class GroupTest {
     @Test
     void retryWithOtherMembersIsAMismatch() {
         reserve("d0", "g", createRequests("g", "d0", "d2", 2, 1_000));
-        List<Call<GroupStatus>> calls = List.of(
+        List<ClientCall<GroupStatus>> calls = List.of(
                 reserve("d0", "g", createRequests("g", "d0", "d2", 1, 1_000)),
                 reserve("d0", "g", createRequests("g", "d0", "d2", 2, 2_000)),
                 reserve("d0", "g", createRequests("h", "d0", "d2", 2, 1_000)),
                 reserve("d0", "h", createRequests("g", "d0", "d2", 2, 1_000)));
-        scenario.settle();
+        scenario.runUntilSettled();
 
         assertThat(calls)
                 .allSatisfy(call -> assertThat(call.getReply()).asString().contains("PARAMETER_MISMATCH"));
     }
 
-    private Call<GroupStatus> reserve(String originId, String groupId, Map<String, ReservationRequest> requests) {
+    private ClientCall<GroupStatus> reserve(String originId, String groupId, Map<String, ReservationRequest> requests) {
         return scenario.client.reserveGroup(scenario.getLeader(originId), groupId, requests);
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
 import java.util.Set;
@@ -51,9 +51,9 @@ class LiveLimitTest {
 
     /** Returns the empty string for a confirmed request. */
     private String findRefusingRule(String originId, String lastId) {
-        Call<Reservation> call = scenario.client.reserve(
+        ClientCall<Reservation> call = scenario.client.reserve(
                 scenario.getLeader(originId), "r" + requestCount++, Scenario.createRequest(originId, lastId, 1));
-        scenario.settle();
+        scenario.runUntilSettled();
         String rule = call.getValue().getRefusal().getRule();
         assertThat(call.getValue().getPhase()).isEqualTo(rule.isEmpty() ? Phase.CONFIRMED : Phase.REFUSED);
         return rule;

@@ -19,7 +19,7 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Terms;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -45,7 +45,7 @@ class RecoveryRuleTest {
 
     @Test
     void sendsCommitBeforeDecisionIsCommittedButAnswersAfterwards() {
-        Call<Reservation> call = decideWithoutCommittedRecord();
+        ClientCall<Reservation> call = decideWithoutCommittedRecord();
         assertThat(scenario.listSent("d1", "d0", COMMITTED)).isNotEmpty();
         assertThat(call.isAnswered()).isFalse();
         scenario.finishAndExpect("r", CONFIRMED);
@@ -79,10 +79,10 @@ class RecoveryRuleTest {
         decideWithoutCommittedRecord();
         scenario.dropTypes(RECOVER, HOLD);
         scenario.crashLeader("d0");
-        Call<Reservation> pending = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> pending = scenario.reserve("r", 6_000);
         scenario.runForMs(60_000);
         assertThat(pending.getValue().getPhase()).isEqualTo(Phase.UNDECIDED);
-        Call<Reservation> waiting = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> waiting = scenario.reserve("r", 6_000);
         scenario.dropTypes();
         scenario.runForMs(3_000);
         assertThat(waiting.getValue().getPhase()).isEqualTo(CONFIRMED);
@@ -118,7 +118,7 @@ class RecoveryRuleTest {
         scenario.reserve("r", 6_000);
         scenario.blockCommits("d1");
         scenario.crashLeader("d0");
-        Call<Reservation> waiting = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> waiting = scenario.reserve("r", 6_000);
         assertThat(scenario.listSent("d0", "d1", RECOVER)).isNotEmpty();
         assertThat(scenario.listSent("d1", "d0", REFUSED)).isEmpty();
         scenario.finishAndExpect("r", CONFIRMED);
@@ -162,7 +162,7 @@ class RecoveryRuleTest {
                 .setSetTerms(Terms.newBuilder().setPricing(Pricing.getDefaultInstance()))
                 .build();
         scenario.client.changeConfig(scenario.getLeader("d2"), change);
-        scenario.settle();
+        scenario.runUntilSettled();
         scenario.deliver("d0", "d1", getFirstHold());
         deliverTo(
                 deposed,
@@ -186,7 +186,7 @@ class RecoveryRuleTest {
             for (int i = 0; i < requestCount; i++) {
                 scenario.client.reserve(scenario.getLeader("d0"), prefix + i, Scenario.createRequest("d0", "d0", 1));
             }
-            scenario.settle();
+            scenario.runUntilSettled();
             scenario.getGroup("d0").electLeader(1);
             inheritedHoldCount += scenario.getModel("d0").listHolds().size();
             scenario.finishAndExpect(prefix + 0, CONFIRMED);
@@ -198,9 +198,9 @@ class RecoveryRuleTest {
     }
 
     /** Afterwards d1 and d2 have charged, while d0 has committed only its hold. */
-    private Call<Reservation> decideWithoutCommittedRecord() {
+    private ClientCall<Reservation> decideWithoutCommittedRecord() {
         scenario.dropSignals(envelope -> envelope.matches("d1", "d0", HELD));
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         scenario.blockCommits("d0");
         scenario.dropTypes();
         scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", HELD).getFirst());
@@ -212,7 +212,7 @@ class RecoveryRuleTest {
         SimulatedNode deposed = scenario.getLeader("d0");
         scenario.dropSignals(envelope -> envelope.matches("d1", "d0", HELD));
         scenario.client.reserve(deposed, "r", LIMITED_REQUEST);
-        scenario.settle();
+        scenario.runUntilSettled();
         scenario.dropTypes();
         scenario.failOver("d0");
         return deposed;
@@ -224,6 +224,6 @@ class RecoveryRuleTest {
 
     private void deliverTo(SimulatedNode originNode, Signal signal) {
         scenario.federation.getNetwork().deliver(new Envelope("d1", "d0", signal), originNode);
-        scenario.settle();
+        scenario.runUntilSettled();
     }
 }

@@ -14,7 +14,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import java.util.LinkedHashMap;
@@ -77,7 +77,7 @@ class ReplacementTest {
     @Test
     void oneOfSeveralRacingReplacementsWins() {
         bookOld(6_000);
-        List<Call<Reservation>> calls = Stream.of("a", "b", "c")
+        List<ClientCall<Reservation>> calls = Stream.of("a", "b", "c")
                 .map(id -> scenario.client.reserve(
                         scenario.getLeader("d0"), id, replace().setMbps(7_000).build()))
                 .toList();
@@ -184,18 +184,18 @@ class ReplacementTest {
 
     @Test
     void neighbourWithoutProofReplacesNothing() {
-        scenario = Liar.startScenario(BrokerOptions.DEFAULT);
+        scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT);
         Reservation old = scenario.reserve("old", 6_000).getValue();
-        Signal hold = Liar.createSignal(Signal.Type.HOLD, Liar.createAttempt(1)).toBuilder()
+        Signal hold = DishonestNeighbour.createSignal(Signal.Type.HOLD, DishonestNeighbour.createAttempt(1)).toBuilder()
                 .setContext(AttemptContext.newBuilder()
                         .setReplacedAttempt(old.getAttempt())
                         .addAllReplacementProofs(List.of(0L, 0L, 0L)))
                 .build();
-        scenario.deliver(Liar.ID, "d1", hold);
+        scenario.deliver(DishonestNeighbour.ID, "d1", hold);
         scenario.deliver(
-                Liar.ID,
+                DishonestNeighbour.ID,
                 "d1",
-                scenario.listSent("d1", Liar.ID, Signal.Type.HELD).getFirst().toBuilder()
+                scenario.listSent("d1", DishonestNeighbour.ID, Signal.Type.HELD).getFirst().toBuilder()
                         .setType(Signal.Type.COMMIT)
                         .build());
 
@@ -208,7 +208,7 @@ class ReplacementTest {
         spec.addLink("direct", "d0", "d2", 7_000);
         bookOld(5_000);
         scenario.reserve("long", createRequest(7_000).setStartS(START_S - 7_000).setDurationS(9_000));
-        Call<Reservation> quote = scenario.client.quote(
+        ClientCall<Reservation> quote = scenario.client.quote(
                 scenario.getLeader("d0"),
                 createRequest(6_000).setDurationS(10).setAlternatives(true).build());
         scenario.runForMs(1_000);

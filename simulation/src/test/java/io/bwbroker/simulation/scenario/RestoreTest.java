@@ -15,7 +15,7 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Terms;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest {
     private final RollbackScenario scenario = new RollbackScenario(4, 3);
 
-    static Reply.Kind getFailureKind(Call<?> call) {
+    static Reply.Kind getFailureKind(ClientCall<?> call) {
         return ((Reply.Failure<?>) call.getReply()).kind();
     }
 
@@ -201,7 +201,7 @@ class RestoreTest {
     @ValueSource(strings = {"d0", "d1", "d3"})
     void commitsHoldOfBackup(String domainId) {
         scenario.dropSignals("d1", "d0", Signal.Type.HELD);
-        Call<Reservation> call = scenario.checker.reserve("d0", "held", scenario.createRequest(8_000));
+        ClientCall<Reservation> call = scenario.checker.reserve("d0", "held", scenario.createRequest(8_000));
         Snapshot backup = scenario.createSnapshot(domainId);
         scenario.deliverAllSignals();
         Reservation confirmed = scenario.await(call).getValue();
@@ -219,7 +219,7 @@ class RestoreTest {
     @ValueSource(strings = {"d0", "d1", "d3"})
     void dropsAbortedHoldOfBackup(String domainId) {
         scenario.dropSignals("d1", "d0", Signal.Type.HELD);
-        Call<Reservation> call = scenario.checker.reserve("d0", "held", scenario.createRequest(20_000));
+        ClientCall<Reservation> call = scenario.checker.reserve("d0", "held", scenario.createRequest(20_000));
         Snapshot backup = scenario.createSnapshot(domainId);
         assertThat(scenario.await(call).getValue().getPhase()).isEqualTo(Phase.REFUSED);
         scenario.deliverAllSignals();

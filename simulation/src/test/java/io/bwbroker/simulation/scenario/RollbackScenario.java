@@ -8,7 +8,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.StateHeader;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.RecoveryChecker;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
@@ -41,11 +41,11 @@ final class RollbackScenario {
     }
 
     /** Asks for a reservation along the whole chain. */
-    Call<Reservation> reserve(String requestId, long mbps) {
+    ClientCall<Reservation> reserve(String requestId, long mbps) {
         return await(checker.reserve("d0", requestId, createRequest(mbps)));
     }
 
-    <T> Call<T> await(Call<T> call) {
+    <T> ClientCall<T> await(ClientCall<T> call) {
         federation.getScheduler().runUntil(call::isAnswered, 7_000);
         return call;
     }

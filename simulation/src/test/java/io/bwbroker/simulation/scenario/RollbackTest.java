@@ -8,7 +8,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ class RollbackTest {
 
         scenario.rollBack(domainId, snapshot);
         scenario.start(domainId);
-        List<Call<Reservation>> calls = List.of(
+        List<ClientCall<Reservation>> calls = List.of(
                 scenario.checker.reserve("d0", "lost", scenario.createRequest(16_000)),
                 scenario.checker.reserve("d0", "new", scenario.createRequest(16_000)));
         calls.forEach(scenario::await);
@@ -116,7 +116,8 @@ class RollbackTest {
         scenario.stop("d1");
         scenario.start("d1");
 
-        Call<Reservation> call = scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
+        ClientCall<Reservation> call =
+                scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
 
         assertThat(scenario.await(call).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
         assertThat(scenario.getCounts("d1").hasRecovery()).isFalse();

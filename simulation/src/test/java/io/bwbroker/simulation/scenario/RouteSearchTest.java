@@ -16,7 +16,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -132,27 +132,28 @@ class RouteSearchTest {
     void ignoresClaimsAboutTheLinksOfAnotherCarrier() {
         RoutingModel model = createTriangle();
         addLeaves(model, "d2", "last");
-        addLeaves(model, "d0", Liar.ID);
-        model.addLink(createLink(Liar.ID, "last"), Liar.ID, false);
-        for (String linkId : List.of("liar-last", "last-destination")) {
-            scenario = new Scenario(model.spec, BrokerOptions.DEFAULT, Set.of(Liar.ID));
-            // The liar's route is one of the two shortest, so some request reaches it.
-            Call<Reservation> call;
+        addLeaves(model, "d0", DishonestNeighbour.ID);
+        model.addLink(createLink(DishonestNeighbour.ID, "last"), DishonestNeighbour.ID, false);
+        for (String linkId : List.of("dishonest-last", "last-destination")) {
+            scenario = new Scenario(model.spec, BrokerOptions.DEFAULT, Set.of(DishonestNeighbour.ID));
+            // The dishonest neighbour's route is one of the two shortest, so some request reaches it.
+            ClientCall<Reservation> call;
             do {
                 call = startSetup(createRequest("last"));
-                scenario.settle();
+                scenario.runUntilSettled();
             } while (call.isAnswered());
-            Signal.Builder blocked = scenario.listSent("d0", Liar.ID, Signal.Type.HOLD).getFirst().toBuilder()
-                    .setType(Signal.Type.BLOCKED);
+            Signal.Builder blocked =
+                    scenario.listSent("d0", DishonestNeighbour.ID, Signal.Type.HOLD).getFirst().toBuilder()
+                            .setType(Signal.Type.BLOCKED);
             Refusal.Builder refusal = blocked.getRefusalBuilder()
                     .setReason(CAPACITY)
-                    .setDomain(Liar.ID)
+                    .setDomain(DishonestNeighbour.ID)
                     .setLink(linkId)
                     .addAllOtherFullLinks(List.of("d0-d2", "d2-last", "last-destination"));
-            scenario.deliver(Liar.ID, "d0", blocked.build());
-            assertThat(call.isAnswered()).isEqualTo(linkId.equals("liar-last"));
-            refusal.setLink("liar-last");
-            scenario.deliver(Liar.ID, "d0", blocked.build());
+            scenario.deliver(DishonestNeighbour.ID, "d0", blocked.build());
+            assertThat(call.isAnswered()).isEqualTo(linkId.equals("dishonest-last"));
+            refusal.setLink("dishonest-last");
+            scenario.deliver(DishonestNeighbour.ID, "d0", blocked.build());
             assertThat(awaitValue(call).getPathList()).containsExactly("d0-d2", "d2-last");
         }
     }
@@ -216,7 +217,7 @@ class RouteSearchTest {
         scenario = new Scenario(model.spec, BrokerOptions.DEFAULT, Set.of());
     }
 
-    private Call<Reservation> startSetup(ReservationRequest.Builder request) {
+    private ClientCall<Reservation> startSetup(ReservationRequest.Builder request) {
         return scenario.client.reserve(scenario.getLeader("d0"), "r" + requestCount++, request.build());
     }
 
@@ -228,7 +229,7 @@ class RouteSearchTest {
         return awaitValue(scenario.client.quote(scenario.getLeader("d0"), request.build()));
     }
 
-    private Reservation awaitValue(Call<Reservation> call) {
+    private Reservation awaitValue(ClientCall<Reservation> call) {
         for (int elapsedMs = 0; elapsedMs < 6_000 && !call.isAnswered(); elapsedMs++) {
             scenario.runForMs(1);
         }

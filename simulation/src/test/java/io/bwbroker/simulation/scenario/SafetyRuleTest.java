@@ -18,7 +18,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
@@ -56,10 +56,10 @@ class SafetyRuleTest {
                 Set.of());
         scenario.dropTypes(HOLD);
         scenario.client.reserve(scenario.getLeader("d2"), "older", Scenario.createRequest("d2", "d0", 3_000));
-        scenario.settle();
+        scenario.runUntilSettled();
         scenario.dropSignals(envelope -> envelope.signal().getType() == COMMIT || envelope.matches("d2", "d1", HOLD));
         scenario.client.reserve(scenario.getLeader("d0"), "younger", Scenario.createRequest("d0", "d1", 8_000));
-        scenario.settle();
+        scenario.runUntilSettled();
         scenario.deliver("d2", "d1", scenario.listSent("d2", "d1", HOLD).getFirst());
         assertThat(scenario.getModel("d1").listHolds())
                 .extracting(hold -> hold.getAllocation().getReservationId())
@@ -149,7 +149,7 @@ class SafetyRuleTest {
     void rule3SendsRefusedOnlyWithCommittedDecision() {
         startWithRefusingLastDomain();
         scenario.blockCommits("d2");
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         scenario.runForMs(1_000);
         assertThat(scenario.listSent("d2", "d1", REFUSED)).isEmpty();
         assertThat(call.isAnswered()).isFalse();
@@ -159,7 +159,7 @@ class SafetyRuleTest {
     @Test
     void rule3SendsCommittedOnlyWithCommittedCharge() {
         scenario.dropTypes(COMMIT);
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         scenario.blockCommits("d1");
         scenario.dropTypes();
         scenario.runForMs(1_000);
@@ -173,8 +173,8 @@ class SafetyRuleTest {
     void rule3SendsReleasedOnlyWithCommittedCredit() {
         scenario.reserve("r", 6_000);
         scenario.blockCommits("d1");
-        Call<Reservation> call = scenario.client.release(scenario.getLeader("d0"), "r");
-        scenario.settle();
+        ClientCall<Reservation> call = scenario.client.release(scenario.getLeader("d0"), "r");
+        scenario.runUntilSettled();
         assertThat(scenario.listSent("d2", "d1", RELEASED)).isNotEmpty();
         assertThat(call.isAnswered()).isFalse();
         scenario.failOver("d1");
@@ -223,14 +223,14 @@ class SafetyRuleTest {
     @Test
     void rule6NeverAnswersPendingAfterConfirmed() {
         scenario.dropSignals(envelope -> envelope.matches("d1", "d0", COMMITTED));
-        Call<Reservation> first = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> first = scenario.reserve("r", 6_000);
         scenario.blockCommits("d0");
         scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", COMMITTED).getFirst());
         assertThat(first.getValue().getPhase()).isEqualTo(CONFIRMED);
         scenario.failOver("d0");
 
-        Call<Reservation> retry = scenario.reserve("r", 6_000);
-        Call<Reservation> read = scenario.client.getReservation(scenario.getLeader("d0"), "r");
+        ClientCall<Reservation> retry = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> read = scenario.client.getReservation(scenario.getLeader("d0"), "r");
         scenario.runForMs(7_000);
         assertUnavailable(retry);
         assertUnavailable(read);
@@ -241,7 +241,7 @@ class SafetyRuleTest {
     void rule7CommitsRefusalBeforeAnswering() {
         startWithRefusingLastDomain();
         scenario.blockCommits("d0");
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         assertThat(scenario.listSent("d1", "d0", REFUSED)).isNotEmpty();
         assertThat(call.isAnswered()).isFalse();
         scenario.finishAndExpect("r", Phase.REFUSED);
@@ -250,7 +250,7 @@ class SafetyRuleTest {
     @Test
     void rule7CommitsRequestBeforeAnsweringPending() {
         scenario.blockCommits("d0");
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         scenario.runForMs(7_000);
         assertUnavailable(call);
     }
@@ -260,8 +260,8 @@ class SafetyRuleTest {
         SimulatedNode deposed = scenario.getLeader("d0");
         scenario.failOver("d0");
         scenario.reserve("r", 6_000);
-        Call<Reservation> read = scenario.client.getReservation(deposed, "r");
-        Call<Long> chargeCount = scenario.client.readChargeCount(deposed);
+        ClientCall<Reservation> read = scenario.client.getReservation(deposed, "r");
+        ClientCall<Long> chargeCount = scenario.client.readChargeCount(deposed);
         scenario.runForMs(7_000);
         assertUnavailable(read);
         assertUnavailable(chargeCount);
@@ -284,12 +284,12 @@ class SafetyRuleTest {
 
     private void reserveAndRelease() {
         scenario.reserve("r", 6_000);
-        Call<Reservation> call = scenario.client.release(scenario.getLeader("d0"), "r");
-        scenario.settle();
+        ClientCall<Reservation> call = scenario.client.release(scenario.getLeader("d0"), "r");
+        scenario.runUntilSettled();
         assertThat(call.getValue().getPhase()).isEqualTo(Phase.RELEASED);
     }
 
-    private static void assertUnavailable(Call<?> call) {
+    private static void assertUnavailable(ClientCall<?> call) {
         assertThat(call.getReply())
                 .isInstanceOfSatisfying(
                         Reply.Failure.class,

@@ -6,9 +6,9 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.simulation.check.Call;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.DomainModel;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.Conditions;
@@ -65,9 +65,9 @@ final class Scenario {
     }
 
     /** Asks d0 for a reservation to d2, and runs until the brokers are idle or wait. */
-    Call<Reservation> reserve(String requestId, long mbps) {
-        Call<Reservation> call = client.reserve(getLeader("d0"), requestId, createRequest("d0", "d2", mbps));
-        settle();
+    ClientCall<Reservation> reserve(String requestId, long mbps) {
+        ClientCall<Reservation> call = client.reserve(getLeader("d0"), requestId, createRequest("d0", "d2", mbps));
+        runUntilSettled();
         return call;
     }
 
@@ -82,7 +82,7 @@ final class Scenario {
 
     void deliver(String from, String to, Signal signal) {
         federation.getNetwork().deliver(new Envelope(from, to, signal), getLeader(to));
-        settle();
+        runUntilSettled();
     }
 
     /** Includes the signals that were dropped. */
@@ -100,7 +100,7 @@ final class Scenario {
     /** Elects another leader and loses every uncommitted entry. The old leader keeps running. */
     void failOver(String domainId) {
         getGroup(domainId).electLeader(0);
-        settle();
+        runUntilSettled();
     }
 
     /** As {@link #failOver}, but the old leader stops. */
@@ -118,19 +118,19 @@ final class Scenario {
     }
 
     /** Runs a call at the leader of d0 until the brokers are idle or wait. */
-    Call<Reservation> reserve(String requestId, ReservationRequest.Builder request) {
-        Call<Reservation> call = client.reserve(getLeader("d0"), requestId, request.build());
-        settle();
+    ClientCall<Reservation> reserve(String requestId, ReservationRequest.Builder request) {
+        ClientCall<Reservation> call = client.reserve(getLeader("d0"), requestId, request.build());
+        runUntilSettled();
         return call;
     }
 
-    Call<Reservation> release(String requestId) {
-        Call<Reservation> call = client.release(getLeader("d0"), requestId);
-        settle();
+    ClientCall<Reservation> release(String requestId) {
+        ClientCall<Reservation> call = client.release(getLeader("d0"), requestId);
+        runUntilSettled();
         return call;
     }
 
-    void settle() {
+    void runUntilSettled() {
         runForMs(SETTLE_MS);
     }
 

@@ -17,7 +17,7 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.SignalBatch;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
@@ -48,37 +48,53 @@ class SignalFuzzTest {
             Limits.MAX_PRICE_MICROS,
             Long.MAX_VALUE);
     private static final List<String> NAMES = List.of(
-            "", "d0", "d1", "d2", Liar.ID, Liar.LINK_ID, "l0", "l1", "d1-source", "liar-destination", "unknown", "\0");
+            "",
+            "d0",
+            "d1",
+            "d2",
+            DishonestNeighbour.ID,
+            DishonestNeighbour.LINK_ID,
+            "l0",
+            "l1",
+            "d1-source",
+            "dishonest-destination",
+            "unknown",
+            "\0");
 
     /** Each element of {@code stepSeeds} determines one step, so that jqwik can shrink a failure by removing steps. */
     @Property(tries = 1_500)
     void survivesAnySignals(@ForAll ContentionPolicy policy, @ForAll @Size(min = 5, max = 150) List<Long> stepSeeds) {
-        Scenario scenario = Liar.startScenario(BrokerOptions.DEFAULT.withContentionPolicy(policy));
+        Scenario scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT.withContentionPolicy(policy));
         List<Signal> templates = new ArrayList<>();
-        scenario.dropSignals(envelope -> envelope.to().equals(Liar.ID) && templates.add(envelope.signal()));
+        scenario.dropSignals(
+                envelope -> envelope.to().equals(DishonestNeighbour.ID) && templates.add(envelope.signal()));
         for (int i = 0; i < stepSeeds.size(); i++) {
             Random random = new Random(stepSeeds.get(i) * 0x9E3779B97F4A7C15L + i);
             switch (random.nextInt(21)) {
                 case 0, 1 ->
                     scenario.client.reserve(
-                            scenario.getLeader("d2"), "r" + i, Scenario.createRequest("d2", Liar.ID, 3_000));
+                            scenario.getLeader("d2"),
+                            "r" + i,
+                            Scenario.createRequest("d2", DishonestNeighbour.ID, 3_000));
                 case 2 -> scenario.client.release(scenario.getLeader("d2"), "r" + random.nextInt(i + 1));
-                case 3 -> scenario.client.quote(scenario.getLeader("d1"), Scenario.createRequest("d1", Liar.ID, 1));
+                case 3 ->
+                    scenario.client.quote(
+                            scenario.getLeader("d1"), Scenario.createRequest("d1", DishonestNeighbour.ID, 1));
                 case 4 -> scenario.failOver("d1");
-                // The new leader of the origin sends RECOVER toward the liar.
+                // The new leader of the origin sends RECOVER toward the dishonest neighbour.
                 case 5 -> scenario.failOver("d2");
                 default ->
                     scenario.federation
                             .getNetwork()
                             .deliver(
-                                    new Envelope(Liar.ID, "d1", createSignal(random, templates)),
+                                    new Envelope(DishonestNeighbour.ID, "d1", createSignal(random, templates)),
                                     scenario.getLeader("d1"));
             }
             scenario.runForMs(random.nextLong(4) * random.nextInt(8));
         }
 
-        // The liar may have used up the links between domains.
-        Call<Reservation> call =
+        // The dishonest neighbour may have used up the links between domains.
+        ClientCall<Reservation> call =
                 scenario.client.reserve(scenario.getLeader("d1"), "honest", Scenario.createRequest("d1", "d1", 1_000));
         scenario.runForMs(7_000);
         assertThat(call.getValue().getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
@@ -91,7 +107,7 @@ class SignalFuzzTest {
     private static Signal createSignal(Random random, List<Signal> templates) {
         boolean isNew = templates.isEmpty() || random.nextInt(3) == 0;
         Signal.Builder signal = isNew
-                ? Liar.createSignal(Signal.Type.HOLD, createAttempt(random)).toBuilder()
+                ? DishonestNeighbour.createSignal(Signal.Type.HOLD, createAttempt(random)).toBuilder()
                 : templates.get(templates.size() - 1 - random.nextInt(Math.min(6, templates.size()))).toBuilder();
         Signal.Type expectedType = isNew ? Signal.Type.HOLD : findAnswer(signal.getType());
         // The range includes one number that no type has.
@@ -105,7 +121,7 @@ class SignalFuzzTest {
         signal.setReleasedAtS(pickElement(random, NUMBERS))
                 .setRefusal(Refusal.newBuilder()
                         .setReasonValue(random.nextInt(8))
-                        .setDomain(random.nextInt(4) > 0 ? Liar.ID : pickElement(random, NAMES))
+                        .setDomain(random.nextInt(4) > 0 ? DishonestNeighbour.ID : pickElement(random, NAMES))
                         .setLink(random.nextBoolean() ? "" : pickElement(random, NAMES)));
         if (random.nextInt(4) == 0) {
             signal.addReleaseTimesS(pickElement(random, NUMBERS));
@@ -128,7 +144,8 @@ class SignalFuzzTest {
             }
         });
         if (parts.isEmpty() || random.nextInt(5) == 0) {
-            message.setUnknownFields(Liar.createNestedGroups(Liar.MAX_FRAME_NESTING - depth));
+            message.setUnknownFields(
+                    DishonestNeighbour.createNestedGroups(DishonestNeighbour.MAX_FRAME_NESTING - depth));
         } else {
             addUnknownFields(random, pickElement(random, parts), depth + 1);
         }
@@ -161,15 +178,16 @@ class SignalFuzzTest {
     }
 
     private static Attempt.Builder createAttempt(Random random) {
-        Attempt.Builder attempt = Liar.createAttempt(random.nextInt(6)).setMbps(1_000L * random.nextInt(1, 9));
+        Attempt.Builder attempt =
+                DishonestNeighbour.createAttempt(random.nextInt(6)).setMbps(1_000L * random.nextInt(1, 9));
         if (random.nextInt(4) == 0) {
-            // The liar is downstream, and claims that an honest domain began this attempt.
+            // The dishonest neighbour is downstream, and claims that an honest domain began this attempt.
             attempt.clearDomains()
-                    .addAllDomains(List.of("d2", "d1", Liar.ID))
+                    .addAllDomains(List.of("d2", "d1", DishonestNeighbour.ID))
                     .clearLinks()
-                    .addAllLinks(List.of("l1", Liar.LINK_ID))
+                    .addAllLinks(List.of("l1", DishonestNeighbour.LINK_ID))
                     .setSource(FederationSpec.getSource("d2"))
-                    .setDestination(FederationSpec.getDestination(Liar.ID));
+                    .setDestination(FederationSpec.getDestination(DishonestNeighbour.ID));
         }
         while (random.nextInt(3) == 0) {
             FieldDescriptor field = pickElement(random, Attempt.getDescriptor().getFields());

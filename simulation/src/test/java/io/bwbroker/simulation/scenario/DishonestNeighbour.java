@@ -9,15 +9,15 @@ import io.bwbroker.simulation.federation.Scheduler;
 import java.util.List;
 import java.util.Set;
 
-/** The domain "liar", whose signals a test writes. It is a neighbour of d1 in the chain d0, d1, d2. */
-final class Liar {
-    static final String ID = "liar";
-    static final String LINK_ID = "liar-link";
+/** The domain "dishonest", whose signals a test writes. It is a neighbour of d1 in the chain d0, d1, d2. */
+final class DishonestNeighbour {
+    static final String ID = "dishonest";
+    static final String LINK_ID = "dishonest-link";
     static final int HOLD_QUOTA = 4;
     /** The default recursion limit of the protobuf parser. */
     static final int MAX_FRAME_NESTING = 100;
 
-    private Liar() {}
+    private DishonestNeighbour() {}
 
     static Scenario startScenario(BrokerOptions options) {
         FederationSpec spec =
@@ -26,7 +26,7 @@ final class Liar {
         return new Scenario(spec, options, Set.of(ID));
     }
 
-    /** Returns a valid attempt from the liar through d1 to d2. */
+    /** Returns a valid attempt from the dishonest neighbour through d1 to d2. */
     static Attempt.Builder createAttempt(long sequence) {
         return Attempt.newBuilder()
                 .setTerm(1)

@@ -4,13 +4,13 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.simulation.federation.SimulatedNode;
 
 /** One call of a client to one node. */
-public final class Call<T> {
+public final class ClientCall<T> {
     final SimulatedNode node;
     long startTimeMs = -1;
     Reply<T> reply;
     long replyTimeUs;
 
-    Call(SimulatedNode node) {
+    ClientCall(SimulatedNode node) {
         this.node = node;
     }
 

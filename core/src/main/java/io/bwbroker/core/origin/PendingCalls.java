@@ -2,7 +2,7 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -12,21 +12,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
-public final class Calls {
+public final class PendingCalls {
     private static final long TIMEOUT_MS = 5000;
-    /** After {@link Call#onTimeout} has run, the time for the barrier that its answer waits for. */
+    /** After {@link PendingCall#onTimeout} has run, the time for the barrier that its answer waits for. */
     private static final long BARRIER_TIMEOUT_MS = 900;
 
     /** One waiting call. All answers but the first are ignored. */
-    public final class Call<T> {
+    public final class PendingCall<T> {
         private final Consumer<Reply<T>> callback;
-        private final long startMs = context.getNowMs();
+        private final long startMs = scheduler.getMonotonicMs();
         private boolean open = true;
         private @Nullable Runnable timeoutAction;
         private RequestQueue.@Nullable Waiter waiter;
         private RequestQueue.@Nullable Permit permit;
 
-        private Call(Consumer<Reply<T>> callback) {
+        private PendingCall(Consumer<Reply<T>> callback) {
             this.callback = callback;
         }
 
@@ -52,7 +52,7 @@ public final class Calls {
 
         /** Answers once the state that the reply was derived from is committed and known to have been current. */
         public void completeAfterBarrier(Reply<T> reply) {
-            context.log().getOpenEntry().afterCommit(() -> complete(reply));
+            log.getOpenEntry().runWhenDurable(() -> complete(reply));
         }
 
         /** Runs {@code handler}, and answers with the {@link InvalidInputException} that it may throw. */
@@ -74,7 +74,7 @@ public final class Calls {
         }
 
         long getAgeMs() {
-            return context.getNowMs() - startMs;
+            return scheduler.getMonotonicMs() - startMs;
         }
 
         void setWaiter(RequestQueue.Waiter newWaiter) {
@@ -116,19 +116,21 @@ public final class Calls {
         }
     }
 
-    private final LeaderContext context;
+    private final LeaderLog log;
+    private final Scheduler scheduler;
     /** Oldest first. */
-    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
+    private final Set<PendingCall<?>> openCalls = new LinkedHashSet<>();
 
     private final Scheduler.PeriodicCheck timeoutCheck;
 
-    public Calls(LeaderContext context) {
-        this.context = context;
-        this.timeoutCheck = context.scheduler().createPeriodicCheck(this::checkTimeouts);
+    public PendingCalls(LeaderLog log, Scheduler scheduler) {
+        this.log = log;
+        this.scheduler = scheduler;
+        this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
     }
 
-    public <T> Call<T> open(Consumer<Reply<T>> callback) {
-        Call<T> call = new Call<>(callback);
+    public <T> PendingCall<T> open(Consumer<Reply<T>> callback) {
+        PendingCall<T> call = new PendingCall<>(callback);
         openCalls.add(call);
         timeoutCheck.ensureScheduled();
         return call;
@@ -139,9 +141,9 @@ public final class Calls {
     }
 
     private boolean checkTimeouts() {
-        long nowMs = context.getNowMs();
-        List<Call<?>> expiredCalls = new ArrayList<>();
-        for (Call<?> call : openCalls) {
+        long nowMs = scheduler.getMonotonicMs();
+        List<PendingCall<?>> expiredCalls = new ArrayList<>();
+        for (PendingCall<?> call : openCalls) {
             if (nowMs - call.startMs < TIMEOUT_MS) {
                 break;
             }

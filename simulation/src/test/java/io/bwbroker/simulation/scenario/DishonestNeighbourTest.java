@@ -21,7 +21,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.SignalBatch;
-import io.bwbroker.simulation.check.Call;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.Scheduler;
 import java.io.IOException;
@@ -30,20 +30,23 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** An authenticated neighbour of d1 sends signals that no honest broker would. */
-class LyingNeighbourTest {
-    private final Scenario scenario = Liar.startScenario(BrokerOptions.DEFAULT);
+class DishonestNeighbourTest {
+    private final Scenario scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT);
 
     @Test
     void cannotHoldInTheNameOfAnotherNeighbour() {
-        Attempt.Builder attempt =
-                Liar.createAttempt(1).setDomains(0, "d0").setLinks(0, "l0").setSource(FederationSpec.getSource("d0"));
-        sendLie(Liar.createSignal(HOLD, attempt));
+        Attempt.Builder attempt = DishonestNeighbour.createAttempt(1)
+                .setDomains(0, "d0")
+                .setLinks(0, "l0")
+                .setSource(FederationSpec.getSource("d0"));
+        sendForgedSignal(DishonestNeighbour.createSignal(HOLD, attempt));
         assertThat(scenario.checked.model().countHolds()).isZero();
     }
 
     @Test
     void cannotHoldLinkOfAnotherBorder() {
-        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setLinks(0, "l0")));
+        sendForgedSignal(DishonestNeighbour.createSignal(
+                HOLD, DishonestNeighbour.createAttempt(1).setLinks(0, "l0")));
         assertThat(scenario.checked.model().countHolds()).isZero();
     }
 
@@ -53,12 +56,12 @@ class LyingNeighbourTest {
         scenario.reserve("r", 6_000);
         Signal commit = scenario.listSent("d0", "d1", COMMIT).getFirst();
         for (Signal.Type type : List.of(ABORT, COMMIT)) {
-            sendLie(commit.toBuilder().setType(type).build());
+            sendForgedSignal(commit.toBuilder().setType(type).build());
             scenario.deliver("d2", "d1", commit.toBuilder().setType(type).build());
             assertThat(scenario.getModel("d1").listHolds()).hasSize(1);
         }
         scenario.finishAndExpect("r", Phase.CONFIRMED);
-        sendLie(commit.toBuilder().setType(RELEASE).build());
+        sendForgedSignal(commit.toBuilder().setType(RELEASE).build());
         assertThat(scenario.getModel("d1").listAllocations("d0/jelvane/r")).hasSize(1);
     }
 
@@ -67,7 +70,7 @@ class LyingNeighbourTest {
         scenario.dropTypes(HOLD);
         scenario.reserve("r", 6_000);
         Signal hold = scenario.listSent("d0", "d1", HOLD).getFirst();
-        sendLie(hold.toBuilder().setType(RECOVER).build());
+        sendForgedSignal(hold.toBuilder().setType(RECOVER).build());
         scenario.deliver("d2", "d1", hold.toBuilder().setType(RECOVER).build());
         assertThat(scenario.getModel("d1").findSegment(hold.getAttempt())).isNull();
         scenario.finishAndExpect("r", Phase.CONFIRMED);
@@ -76,8 +79,8 @@ class LyingNeighbourTest {
     @Test
     void cannotChangeAnsweredHoldByRecovery() {
         Signal commit = holdAndCreateCommit();
-        sendLie(commit.toBuilder().setType(RECOVER).clearOffers().build());
-        assertThat(scenario.listSent("d1", Liar.ID, HELD))
+        sendForgedSignal(commit.toBuilder().setType(RECOVER).clearOffers().build());
+        assertThat(scenario.listSent("d1", DishonestNeighbour.ID, HELD))
                 .extracting(Signal::getOffersList)
                 .containsExactly(commit.getOffersList(), commit.getOffersList());
         assertThat(scenario.checked.model().countHolds()).isEqualTo(2);
@@ -85,15 +88,15 @@ class LyingNeighbourTest {
 
     @Test
     void unsolicitedFenceRefusesRequestWithoutCharges() {
-        Call<Reservation> call =
-                scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
-        scenario.settle();
-        sendLie(scenario.listSent("d1", Liar.ID, HOLD).getFirst().toBuilder()
+        ClientCall<Reservation> call = scenario.client.reserve(
+                scenario.getLeader("d0"), "r", Scenario.createRequest("d0", DishonestNeighbour.ID, 1_000));
+        scenario.runUntilSettled();
+        sendForgedSignal(scenario.listSent("d1", DishonestNeighbour.ID, HOLD).getFirst().toBuilder()
                 .setType(REFUSED)
                 .setRefusal(
-                        Refusal.newBuilder().setReason(Refusal.Reason.TIMEOUT).setDomain(Liar.ID))
+                        Refusal.newBuilder().setReason(Refusal.Reason.TIMEOUT).setDomain(DishonestNeighbour.ID))
                 .build());
-        assertThat(call.getValue().getRefusal().getDomain()).isEqualTo(Liar.ID);
+        assertThat(call.getValue().getRefusal().getDomain()).isEqualTo(DishonestNeighbour.ID);
         scenario.finishAndExpect("r", Phase.REFUSED);
         assertThat(scenario.getModel("d1").getChargeCount()).isZero();
     }
@@ -101,9 +104,9 @@ class LyingNeighbourTest {
     @Test
     void cannotAcknowledgeForAnotherNeighbour() {
         scenario.dropSignals(envelope -> envelope.matches("d1", "d2", COMMIT));
-        Call<Reservation> call = scenario.reserve("r", 6_000);
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
         Signal commit = scenario.listSent("d1", "d2", COMMIT).getFirst();
-        sendLie(commit.toBuilder().setType(COMMITTED).clearOffers().build());
+        sendForgedSignal(commit.toBuilder().setType(COMMITTED).clearOffers().build());
         assertThat(call.isAnswered()).isFalse();
         scenario.finishAndExpect("r", Phase.CONFIRMED);
     }
@@ -117,17 +120,17 @@ class LyingNeighbourTest {
                 offer -> offer.addRefundTiers(RefundTier.newBuilder().setRefundPercent(1)),
                 offer -> offer.setMac(offer.getMac() + 1));
         for (UnaryOperator<Offer.Builder> alteration : alterations) {
-            sendLie(commit.toBuilder()
+            sendForgedSignal(commit.toBuilder()
                     .setOffers(1, alteration.apply(commit.getOffers(1).toBuilder()))
                     .build());
         }
-        sendLie(commit.toBuilder()
+        sendForgedSignal(commit.toBuilder()
                 .setOffers(0, commit.getOffers(0).toBuilder().clearMac())
                 .build());
-        sendLie(commit.toBuilder().removeOffers(1).build());
+        sendForgedSignal(commit.toBuilder().removeOffers(1).build());
         assertThat(scenario.getModel("d1").getChargeCount()).isZero();
 
-        sendLie(commit);
+        sendForgedSignal(commit);
         assertThat(scenario.getModel("d1").getChargeCount()).isEqualTo(1);
         assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(1);
     }
@@ -135,46 +138,47 @@ class LyingNeighbourTest {
     @Test
     void cannotReuseMacOfAnotherAttempt() {
         Signal commit = holdAndCreateCommit();
-        Signal otherHold = Liar.createSignal(HOLD, Liar.createAttempt(2));
-        sendLie(otherHold);
-        sendLie(commit.toBuilder().setAttempt(otherHold.getAttempt()).build());
+        Signal otherHold = DishonestNeighbour.createSignal(HOLD, DishonestNeighbour.createAttempt(2));
+        sendForgedSignal(otherHold);
+        sendForgedSignal(commit.toBuilder().setAttempt(otherHold.getAttempt()).build());
         assertThat(scenario.getModel("d1").getChargeCount()).isZero();
     }
 
     @Test
     void paysThePriceOfTheHold() {
         Signal commit = holdAndCreateCommit();
-        sendLie(commit.toBuilder()
+        sendForgedSignal(commit.toBuilder()
                 .setOffers(0, commit.getOffers(0).toBuilder().setPriceMicros(0).setUsageMicros(0))
                 .build());
-        assertThat(scenario.getModel("d1").listCharges("liar/customer/r1"))
+        assertThat(scenario.getModel("d1").listCharges("dishonest/customer/r1"))
                 .singleElement()
                 .satisfies(charge -> {
                     assertThat(charge.getAmountMicros())
                             .isEqualTo(commit.getOffers(0).getPriceMicros());
-                    assertThat(charge.getPayer()).isEqualTo(Liar.ID);
+                    assertThat(charge.getPayer()).isEqualTo(DishonestNeighbour.ID);
                 });
     }
 
     @Test
     void cannotAbortOrCommitAgainAfterCommit() {
         Signal commit = holdAndCreateCommit();
-        sendLie(commit);
-        sendLie(commit.toBuilder().setType(ABORT).build());
-        sendLie(commit.toBuilder().setType(HOLD).build());
-        sendLie(commit.toBuilder().setType(RECOVER).build());
-        sendLie(commit);
-        assertThat(scenario.getModel("d2").listAllocations("liar/customer/r1")).hasSize(1);
+        sendForgedSignal(commit);
+        sendForgedSignal(commit.toBuilder().setType(ABORT).build());
+        sendForgedSignal(commit.toBuilder().setType(HOLD).build());
+        sendForgedSignal(commit.toBuilder().setType(RECOVER).build());
+        sendForgedSignal(commit);
+        assertThat(scenario.getModel("d2").listAllocations("dishonest/customer/r1"))
+                .hasSize(1);
         assertThat(scenario.getModel("d2").getChargeCount()).isEqualTo(1);
     }
 
     @Test
     void cannotExceedHoldQuota() {
-        for (int sequence = 0; sequence < Liar.HOLD_QUOTA + 3; sequence++) {
-            sendLie(Liar.createSignal(HOLD, Liar.createAttempt(sequence)));
+        for (int sequence = 0; sequence < DishonestNeighbour.HOLD_QUOTA + 3; sequence++) {
+            sendForgedSignal(DishonestNeighbour.createSignal(HOLD, DishonestNeighbour.createAttempt(sequence)));
         }
-        assertThat(scenario.getModel("d1").listHolds()).hasSize(Liar.HOLD_QUOTA);
-        assertThat(scenario.listSent("d1", Liar.ID, OVERLOADED)).hasSize(3);
+        assertThat(scenario.getModel("d1").listHolds()).hasSize(DishonestNeighbour.HOLD_QUOTA);
+        assertThat(scenario.listSent("d1", DishonestNeighbour.ID, OVERLOADED)).hasSize(3);
         assertThat(scenario.reserve("r", 6_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
     }
 
@@ -194,7 +198,7 @@ class LyingNeighbourTest {
                 attempt -> attempt.addLinks("l0"),
                 attempt -> attempt.clearLinks());
         for (UnaryOperator<Attempt.Builder> defect : defects) {
-            sendLie(Liar.createSignal(HOLD, defect.apply(Liar.createAttempt(1))));
+            sendForgedSignal(DishonestNeighbour.createSignal(HOLD, defect.apply(DishonestNeighbour.createAttempt(1))));
         }
         assertThat(scenario.getLeader("d1")
                         .getBroker()
@@ -206,12 +210,12 @@ class LyingNeighbourTest {
 
     @Test
     void cannotOverflowTotalPriceFromDownstream() {
-        Call<Reservation> call =
-                scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
-        scenario.settle();
-        Signal hold = scenario.listSent("d1", Liar.ID, HOLD).getFirst();
+        ClientCall<Reservation> call = scenario.client.reserve(
+                scenario.getLeader("d0"), "r", Scenario.createRequest("d0", DishonestNeighbour.ID, 1_000));
+        scenario.runUntilSettled();
+        Signal hold = scenario.listSent("d1", DishonestNeighbour.ID, HOLD).getFirst();
         for (long priceMicros : List.of(Long.MAX_VALUE, -1L)) {
-            sendLie(hold.toBuilder()
+            sendForgedSignal(hold.toBuilder()
                     .setType(HELD)
                     .addOffers(Offer.newBuilder().setPriceMicros(priceMicros))
                     .build());
@@ -223,7 +227,7 @@ class LyingNeighbourTest {
     @Test
     void cannotLogUnknownFields() throws IOException {
         Signal held = createHeldWithUnknownFields();
-        sendLie(new SignalCodec()
+        sendForgedSignal(new SignalCodec()
                 .decodeSignals(SignalBatch.newBuilder().addSignals(held).build().toByteArray())
                 .getFirst());
 
@@ -234,7 +238,7 @@ class LyingNeighbourTest {
     /** Format version 1 logged such an offer. */
     @Test
     void loggedUnknownFieldsAreReplayed() {
-        sendLie(createHeldWithUnknownFields());
+        sendForgedSignal(createHeldWithUnknownFields());
         scenario.runForMs(1_000);
 
         assertThat(scenario.federation.getDomain("d1").listNodes())
@@ -245,17 +249,20 @@ class LyingNeighbourTest {
 
     @Test
     void cannotLogPaddedAttempt() {
-        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setUnknownFields(Liar.createNestedGroups(1))));
+        sendForgedSignal(DishonestNeighbour.createSignal(
+                HOLD, DishonestNeighbour.createAttempt(1).setUnknownFields(DishonestNeighbour.createNestedGroups(1))));
 
         assertThat(scenario.checked.model().countHolds()).isZero();
     }
 
     @Test
     void cannotMoveChargeToAnotherPeriod() {
-        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1).setArrivalMs(Scheduler.EPOCH_MS - 400_000)));
-        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(2).setArrivalMs(Scheduler.EPOCH_MS + 400_000)));
+        sendForgedSignal(DishonestNeighbour.createSignal(
+                HOLD, DishonestNeighbour.createAttempt(1).setArrivalMs(Scheduler.EPOCH_MS - 400_000)));
+        sendForgedSignal(DishonestNeighbour.createSignal(
+                HOLD, DishonestNeighbour.createAttempt(2).setArrivalMs(Scheduler.EPOCH_MS + 400_000)));
 
-        assertThat(scenario.listSent("d1", Liar.ID, Signal.Type.REFUSED))
+        assertThat(scenario.listSent("d1", DishonestNeighbour.ID, Signal.Type.REFUSED))
                 .extracting(signal -> signal.getRefusal().getRule())
                 .containsExactly("clock_skew", "clock_skew");
     }
@@ -263,15 +270,15 @@ class LyingNeighbourTest {
     @Test
     void isNotRefundedTimeThatItUsed() {
         Signal commit = holdAndCreateCommit();
-        sendLie(commit);
+        sendForgedSignal(commit);
         scenario.runForMs(4_000_000);
-        sendLie(commit.toBuilder()
+        sendForgedSignal(commit.toBuilder()
                 .setType(RELEASE)
                 .setReleasedAtS(Scheduler.EPOCH_MS / 1000)
                 .build());
 
         for (String domainId : List.of("d1", "d2")) {
-            assertThat(scenario.getModel(domainId).listCredits("liar/customer/r1"))
+            assertThat(scenario.getModel(domainId).listCredits("dishonest/customer/r1"))
                     .singleElement()
                     .satisfies(credit -> {
                         assertThat(credit.getAmountMicros() + credit.getDownstreamMicros())
@@ -282,22 +289,25 @@ class LyingNeighbourTest {
     }
 
     private Signal createHeldWithUnknownFields() {
-        scenario.client.reserve(scenario.getLeader("d0"), "r", Scenario.createRequest("d0", Liar.ID, 1_000));
-        scenario.settle();
-        return scenario.listSent("d1", Liar.ID, HOLD).getFirst().toBuilder()
+        scenario.client.reserve(
+                scenario.getLeader("d0"), "r", Scenario.createRequest("d0", DishonestNeighbour.ID, 1_000));
+        scenario.runUntilSettled();
+        return scenario.listSent("d1", DishonestNeighbour.ID, HOLD).getFirst().toBuilder()
                 .setType(HELD)
-                .addOffers(Offer.newBuilder().setUnknownFields(Liar.createNestedGroups(Liar.MAX_FRAME_NESTING - 2)))
+                .addOffers(Offer.newBuilder()
+                        .setUnknownFields(
+                                DishonestNeighbour.createNestedGroups(DishonestNeighbour.MAX_FRAME_NESTING - 2)))
                 .build();
     }
 
     private Signal holdAndCreateCommit() {
-        sendLie(Liar.createSignal(HOLD, Liar.createAttempt(1)));
-        return scenario.listSent("d1", Liar.ID, HELD).getFirst().toBuilder()
+        sendForgedSignal(DishonestNeighbour.createSignal(HOLD, DishonestNeighbour.createAttempt(1)));
+        return scenario.listSent("d1", DishonestNeighbour.ID, HELD).getFirst().toBuilder()
                 .setType(COMMIT)
                 .build();
     }
 
-    private void sendLie(Signal signal) {
-        scenario.deliver(Liar.ID, "d1", signal);
+    private void sendForgedSignal(Signal signal) {
+        scenario.deliver(DishonestNeighbour.ID, "d1", signal);
     }
 }

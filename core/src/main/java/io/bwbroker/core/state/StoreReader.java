@@ -1,0 +1,36 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.KeyValueStore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Reads the store without blocking the state thread. No callback runs once leadership is lost. */
+public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler scheduler) {
+    public boolean isResident(ByteString key) {
+        return store.isResident(key);
+    }
+
+    /** Runs {@code task} once {@code key} is cached. */
+    public void prefetch(ByteString key, Runnable task) {
+        store.prefetch(key, () -> scheduler.schedule(0, task));
+    }
+
+    /** As {@link #prefetch}, but runs {@code task} at once if {@code key} is cached. */
+    public void runWhenResident(ByteString key, Runnable task) {
+        if (store.isResident(key)) {
+            task.run();
+        } else {
+            prefetch(key, task);
+        }
+    }
+
+    /** Runs {@code query} off the state thread, on a store that has every record appended so far. It is a linearizable read. */
+    public <T> void readHistory(Function<History, T> query, Consumer<T> onResult) {
+        log.getOpenEntry()
+                .runWhenDurable(() -> store.readInBackground(
+                        view -> query.apply(new History(view)),
+                        result -> scheduler.schedule(0, () -> onResult.accept(result))));
+    }
+}
