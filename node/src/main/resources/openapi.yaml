@@ -160,9 +160,9 @@ paths:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/State"}, description: "Only this state."}
         - {name: source, in: query, schema: {type: string}, description: "Only from this site."}
         - {name: destination, in: query, schema: {type: string}, description: "Only to this site."}
-        - {name: label, in: query, schema: {type: string}, description: "Only with this label, as NAME:VALUE."}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only ending after this."}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only starting before this."}
+        - {name: label, in: query, schema: {type: string}, description: "Only with this label, as NAME:VALUE."}
       responses:
         "200":
           description: One page.
