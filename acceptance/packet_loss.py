@@ -9,12 +9,13 @@ from acceptance.firewall import run_nft
 
 
 @contextmanager
-def drop_packets(cluster: Cluster, senders: list[Node], loss_percent: int) -> Iterator[None]:
-    """Drops `loss_percent` of the packets that `senders` send from or to this cluster's ports."""
+def drop_packets(cluster: Cluster, nodes: list[Node], loss_percent: int, inbound: bool = False) -> Iterator[None]:
+    """Drops `loss_percent` of the packets on this cluster's ports that `nodes` send, or receive if `inbound`."""
     table = f"bwbroker_acceptance_{uuid.uuid4().hex}"
-    hosts = ", ".join(node.host for node in senders)
+    hosts = ", ".join(node.host for node in nodes)
+    address_field = "daddr" if inbound else "saddr"
     rules = "".join(
-        f"ip saddr {{{hosts}}} tcp {port_field} {cluster.ports[0]}-{cluster.ports[-1]} "
+        f"ip {address_field} {{{hosts}}} tcp {port_field} {cluster.ports[0]}-{cluster.ports[-1]} "
         f"numgen random mod 100 < {loss_percent} drop\n"
         for port_field in ("sport", "dport")
     )

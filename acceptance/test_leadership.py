@@ -136,6 +136,12 @@ class LeadershipTest(ClusterTestCase):
             with drop_packets(self.cluster, [self.leader], loss_percent=5):
                 self.wait_for_handover()
 
+    @unittest.skipUnless(firewall.IS_AVAILABLE, firewall.SKIP_REASON)
+    def test_leader_with_inbound_packet_loss_hands_over(self):
+        with self.run_second_customer("site-east", hub_election_count=1):
+            with drop_packets(self.cluster, [self.leader], loss_percent=5, inbound=True):
+                self.wait_for_handover()
+
     def test_neighbour_that_is_down_causes_no_election(self):
         with self.run_second_customer("site-hub", hub_election_count=0):
             with pause_nodes(self.cluster.list_nodes("east")):
