@@ -12,6 +12,8 @@ public final class SyncTimer {
     /** Limits the effect of one pause of the process. */
     private static final long MAX_START_DELAY_NANOS = 5_000_000;
 
+    private static final int START_DELAY_SAMPLE_COUNT = 64;
+
     private final LongSupplier monotonicNanos;
     private long latestMs;
     private long secondLatestMs;
@@ -45,7 +47,8 @@ public final class SyncTimer {
     /** Records how long the idle background thread took to wake up for a sync. Only that thread calls it. */
     public void recordStartDelay(long delayNanos) {
         long meanNanos = meanStartDelayNanos;
-        meanStartDelayNanos = meanNanos + (Math.min(delayNanos, MAX_START_DELAY_NANOS) - meanNanos) / 16;
+        meanStartDelayNanos =
+                meanNanos + (Math.min(delayNanos, MAX_START_DELAY_NANOS) - meanNanos) / START_DELAY_SAMPLE_COUNT;
     }
 
     /** Returns the moving average of the start delays, which is how long a thread currently waits for a processor. */

@@ -6,8 +6,8 @@ package io.bwbroker.raft.replica;
  * with one entry in flight, a long round already makes the next entry larger. See journal/replica-polls.md.
  */
 final class Pacer {
-    /** Waking a thread can take this long on an idle virtual machine. */
-    private static final long IDLE_WAIT_NANOS = 200_000;
+    /** Up to this mean wait the processors have room, and a longer interval would only add latency. */
+    private static final long UNCONTENDED_WAIT_NANOS = 450_000;
 
     private static final long MAX_CONTENDED_INTERVAL_MS = 40;
 
@@ -26,7 +26,7 @@ final class Pacer {
     }
 
     void recordProposal(long nowMs, long processorWaitNanos) {
-        long contendedIntervalMs = (processorWaitNanos - IDLE_WAIT_NANOS) * options.pacingFactor() / 1_000_000;
+        long contendedIntervalMs = (processorWaitNanos - UNCONTENDED_WAIT_NANOS) * options.pacingFactor() / 1_000_000;
         long intervalMs =
                 Math.max(options.minEntryIntervalMs(), Math.min(contendedIntervalMs, MAX_CONTENDED_INTERVAL_MS));
         scheduledTimeMs = Math.max(scheduledTimeMs + intervalMs, nowMs);

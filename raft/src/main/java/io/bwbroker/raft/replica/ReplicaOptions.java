@@ -72,7 +72,7 @@ public record ReplicaOptions(
                 // Lowers latency where many nodes share the processors, and raises it on machines of their own.
                 // `cluster up` sets it from the number of nodes per core. See journal/pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
-                settings.readInteger("pacingFactor", 100),
+                settings.readInteger("pacingFactor", 200),
                 settings.readInteger("deferredEntryDelayMs", 50),
                 settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
                 settings.readInteger("promotionDelayMs", 25),

@@ -29,7 +29,7 @@ class PacerTest {
 
     @Test
     void intervalFollowsTheWaitForAProcessor() {
-        assertThat(runRounds(10, 0, 400_000)).isEqualTo(20);
+        assertThat(runRounds(10, 0, 550_000)).isEqualTo(20);
         assertThat(runRounds(10, 0, 5_000_000)).isEqualTo(40);
         assertThat(runRounds(1, 0, IDLE_WAIT_NANOS)).isZero();
     }
