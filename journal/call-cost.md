@@ -1,0 +1,83 @@
+# What an HTTP call costs, in the node and in the generator
+
+## Problem
+
+At a kickoff the API took 8% of all CPU and the load generator 7%. At 15,000 to 40,000 setups/s on 32 shared cores, the two
+together may cost about 100 µs per call. All figures here are from one 8-core virtual machine, with C1 unless stated.
+
+## What one call touches
+
+Shares of the state threads of four busy origin-side nodes, in a federation of 15 domains at 750 setups/s. Nearly every call has
+two wake-ups of its own there.
+
+| Step | % of the thread | Code | µs in a warm loop |
+| --- | --- | --- | --- |
+| Socket read, buffers, TLS in | 3.3 | Netty, BoringSSL | |
+| The flush that Netty's HTTP/2 handler makes after every read | 2.6 | Netty | |
+| HTTP/2 frames and HPACK in | 3.3 | Netty | |
+| Route, token, limits | 0.8 | Ours; the token is compared with a cached header, not hashed | |
+| JSON in, with one timestamp | 2.1 | Jackson's streaming parser | 4.6 to 5.8 |
+| JSON out, 1,332 bytes with three timestamps | 1.9 | Jackson's generator | 10.7 to 11.3 |
+| HTTP/2 headers and data out | 2.7 | Netty | |
+| TLS out and the send | 4.6 | Netty, BoringSSL, kernel | |
+| All but JSON | | | 17 to 20 |
+
+The budget was 50 µs for the node and 50 µs for the generator. With 64 calls in flight the node needs 35 µs. With one call per
+wake-up, the transport alone needs 131 to 148 µs. So the number of wake-ups decides, and no step is worth rewriting: the whole
+API is 22% of such a thread, and its largest step is under 5%.
+
+| Open loop against three stub servers, 24 connections, 4 generator threads | Generator, µs | Server without JSON, µs | p99 in ms |
+| --- | --- | --- | --- |
+| 3,000/s | 356, 366, 326 | 260, 277, 242 | 4 to 6 |
+| 15,000/s | 134, 133, 131 | 101, 102, 97 | 5 to 6 |
+| 40,000/s | 66, 66, 67 | 51, 50, 51 | 8 |
+
+The generator can send 40,000/s. With idle cores to wake up on, the sum **misses the budget**: 133 µs with JSON at 40,000/s, and
+250 µs at 15,000/s. Busy cores make larger batches, which this table does not show.
+
+## Changes
+
+The generator's CPU per call against the same federation, alternating, in µs:
+
+| Change | At 750/s | At 2,000/s |
+| --- | --- | --- |
+| Before, with C2 (one run; 27.6 s of CPU in all, against 13 to 15 s) | 567 | 277 |
+| C1 and the serial collector (`7e2282c`) | 491, 500, 514 | 245, 247, 254 |
+| Calls are scheduled on the event loops 10 to 20 ms ahead, in ticks of 0.5 ms, with epoll (`15d9084`, `d56da5a`) | 414, 430, 436 | 197, 209, 205 |
+| Four threads, as on a 32-core machine | | 311, 294, 279 |
+| One thread per 12,000 calls/s (`6a53ea6`) | | 205, 202, 192 |
+
+The reported lag now ends at the send, not at the hand-off to the loop, and includes the tick: its median rose from 0.2 to 0.5 ms.
+Latency still counts from the unrounded scheduled time.
+
+## What failed
+
+- **Dropping the flush after a read** (`d56da5a`, removed in `7ec2dc2`). That step fell from 2.6% to 0.5% of the profile, but the
+  API's total stayed at 22%, and the stub server was no cheaper (260, 260, 224 µs before). The real flush probably inherits the
+  cache misses.
+- **Keeping `:path` and `content-length` out of the HPACK table**, in the same commits: no measurable gain.
+- **Not built:** replacing `SslHandler` by the peers' `TlsRecordCodec`. It could remove at most 5 of the 22 points, which is
+  under 2% of a federation's CPU, on the port that faces any client.
+
+## Vert.x instead of our routing and forwarding
+
+Throwaway servers answered a PUT with a fixed 1.1 KB over HTTP/2 and BoringSSL, on one epoll thread, with a node's shared-machine
+flags but no AOT cache. Vert.x 5.2.3 used `vertx-web` and `vertx-http-proxy`. Three alternating runs:
+
+| | µs per call at 1,000/s | µs with 64 in flight | Start in ms | RSS in MiB |
+| --- | --- | --- | --- | --- |
+| Our transport and route table | 148, 131, 138 | **20, 19, 17** | 1,114, 1,049, 957 | 109 |
+| Vert.x router | 174, 178, 164 | 31, 26, 31 | 951, 924, 854 | 102 |
+| Our forwarding: two followers of a real federation, relaying a smaller 400 | 336, 283 | **50, 50** | | |
+| Vert.x proxy | 379, 352, 365 | 148, 156, 155 | 886, 925, 934 | 106 |
+
+Vert.x starts 0.1 s sooner and needs 7 MiB less; we did not look for the cause. It costs 1.2 to 1.6 times the CPU per call, and three
+times as much per forwarded call under load. Our code stays for that reason. The prototype also lacked what most of our lines do:
+turns between callers, the move from the edge loop, and the repetition of a call after a change of leader.
+
+## JSON layers
+
+Files and responses are now written through one class, `Json`. Two readers remain on Jackson's parser. `JsonBody` reads a request
+and stops at the first field that does not fit, which it names. `JsonReader` builds a tree of a JSON or YAML file and reports lines.
+Speed is not the reason: the tree, with fewer conversions, took 2.9 to 4.1 µs. The client has data binding because it must not
+depend on the node.
