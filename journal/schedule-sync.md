@@ -16,6 +16,9 @@ to a sheet. `book --sync` must release deleted rows, and never anything else.
 Unrelated sheets that reuse IDs such as 1 to 20 still look like revisions of each other; the plan shows that before it is applied.
 A row that was booked without the label and then deleted is not released.
 
+Labelling every row had a cost that was not foreseen: a plain `PUT` that repeated a booked row got 422, which an acceptance test
+found. A retry may therefore omit its labels.
+
 ## Repeating after a crash
 
 There is no local state. A run lists the reservations and takes the first unused `ID:rN`, so a request that is still in transit
@@ -28,13 +31,14 @@ only if it keeps its end.
 
 ## Times
 
-One run each on the `small` preset, with a load average of 26 to 56 on 32 cores from other builds. They include the JVM's start.
+Two runs on the `small` preset, with a load average of 24 to 56 on 32 cores from other builds. They include the command's start;
+`directory` alone took 1.7 s. The goal of 10 s for 10,000 rows is not shown for a sheet in which every row changes.
 
-| Command | Seconds |
-| --- | --- |
-| 15 rows: book; move by match; release 10 by label | 3.1; 3.3; 2.7 |
-| 10,000 rows: add all; nothing to do; quote all changes | 10.7; 6.3; 7.9 |
-| 10,000 rows: move all, singly; in groups of 10 | 15.8; 11.4 |
+| Command | First run (s) | Second run (s) |
+| --- | --- | --- |
+| 15 rows: book; move by match; release 10 by label | 3.1; 3.3; 2.7 | 2.9; 3.5; 3.0 |
+| 10,000 rows: add all; nothing to do; quote all changes | 10.7; 6.3; 7.9 | 8.3; 5.6; 9.8 |
+| 10,000 rows: move all, singly; in groups of 10 | 15.8; 11.4 | 14.7; 14.6 |
 
 A change costs two calls: the `PUT`, and a `DELETE` that waits for the old reservation's final credit. `--yes` skips the quotes,
 which would be a third.
