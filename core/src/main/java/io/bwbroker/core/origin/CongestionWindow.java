@@ -11,18 +11,24 @@ import java.util.Map;
  */
 final class CongestionWindow {
     /** The target round trip is twice the route's base round trip plus this. */
-    private static final long TARGET_DELAY_MS = 75;
+    private static final long TARGET_DELAY_MS = 50;
     /** A longer round trip is queueing or a cold start rather than distance. */
     private static final long MAX_BASE_ROUND_TRIP_MS = 250;
-    /** The base round trip rises by 1 ms in this time, so that it follows a route that has become slower. */
-    private static final long BASE_DRIFT_PERIOD_MS = 500;
+    /** A base round trip rises by 1 ms in this time of use, so that it follows a route that has become slower. */
+    private static final long BASE_DRIFT_PERIOD_MS = 200;
+    /** The period at which all origins, by their clocks, let the queues in the domains drain. */
+    private static final long DRAIN_PERIOD_MS = 2000;
 
     private static final int MAX_ROUTE_COUNT = 256;
 
-    private record Sample(long roundTripMs, long timeMs) {}
+    /** The least round trip of one route. */
+    private static final class Base {
+        double roundTripMs = MAX_BASE_ROUND_TRIP_MS;
+        long updateMs;
+    }
 
     private final int maxSize;
-    private final Map<List<String>, Sample> baseSamplesByRoute = new HashMap<>();
+    private final Map<List<String>, Base> basesByRoute = new HashMap<>();
     private double size;
     private long targetMs = TARGET_DELAY_MS;
 
@@ -33,6 +39,15 @@ final class CongestionWindow {
 
     double getSize() {
         return size;
+    }
+
+    void resetSize() {
+        size = maxSize;
+    }
+
+    /** Returns whether to start no waiting request. Under lasting load, only such a pause reveals the base round trip. */
+    boolean isPaused(long timeMs) {
+        return timeMs % DRAIN_PERIOD_MS < targetMs;
     }
 
     /** Returns the target round trip of the route that answered last. */
@@ -57,14 +72,13 @@ final class CongestionWindow {
     }
 
     private long updateBaseMs(Route route, long roundTripMs, long nowMs) {
-        Sample base = baseSamplesByRoute.get(route.domains());
-        long baseMs = base == null ? Long.MAX_VALUE : base.roundTripMs + (nowMs - base.timeMs) / BASE_DRIFT_PERIOD_MS;
-        if (roundTripMs < baseMs) {
-            if (baseSamplesByRoute.size() == MAX_ROUTE_COUNT) {
-                baseSamplesByRoute.clear();
-            }
-            baseSamplesByRoute.put(route.domains(), new Sample(roundTripMs, nowMs));
+        if (basesByRoute.size() > MAX_ROUTE_COUNT) {
+            basesByRoute.clear();
         }
-        return Math.min(Math.min(baseMs, roundTripMs), MAX_BASE_ROUND_TRIP_MS);
+        Base base = basesByRoute.computeIfAbsent(route.domains(), _ -> new Base());
+        double driftMs = Math.min(1, (double) (nowMs - base.updateMs) / BASE_DRIFT_PERIOD_MS);
+        base.roundTripMs = Math.min(base.roundTripMs + driftMs, Math.min(roundTripMs, MAX_BASE_ROUND_TRIP_MS));
+        base.updateMs = nowMs;
+        return (long) base.roundTripMs;
     }
 }

@@ -81,7 +81,7 @@ public final class Coordinator implements OriginListener {
         this.scheduler = scheduler;
         this.environment = environment;
         this.options = options;
-        this.flowControl = new FlowControl(state, scheduler, options);
+        this.flowControl = new FlowControl(state, scheduler, environment, options);
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         this.participant =
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);

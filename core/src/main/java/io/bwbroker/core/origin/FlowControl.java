@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
@@ -18,12 +19,14 @@ final class FlowControl {
 
     private final DomainState state;
     private final Scheduler scheduler;
+    private final BrokerEnvironment environment;
     private final BrokerOptions options;
     private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
     private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
     private int activeCount;
 
-    FlowControl(DomainState state, Scheduler scheduler, BrokerOptions options) {
+    FlowControl(DomainState state, Scheduler scheduler, BrokerEnvironment environment, BrokerOptions options) {
+        this.environment = environment;
         this.state = state;
         this.scheduler = scheduler;
         this.options = options;
@@ -57,6 +60,10 @@ final class FlowControl {
     /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
     RequestQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
         return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
+    }
+
+    long getLocalTimeMs() {
+        return environment.getLocalTimeMs();
     }
 
     void addActiveCount(int change) {

@@ -23,7 +23,7 @@ final class RequestQueue {
     private static final long MAX_WAIT_MS = 4500;
     /** With this many active requests and no signal for a target round trip, the path has stalled. */
     private static final int MIN_STALLED_COUNT = 4;
-    /** After this time without a request, what the window has learned is out of date. */
+    /** After this time without a request, the size of the window is out of date. */
     private static final long IDLE_TIMEOUT_MS = 1000;
 
     /** The right of one request to be active. Its operation reports the answers of the path to it. */
@@ -120,7 +120,7 @@ final class RequestQueue {
     /** The share that was served last is last. */
     private final SequencedSet<Share> waitingShares = new LinkedHashSet<>();
 
-    private CongestionWindow window;
+    private final CongestionWindow window;
     private int activeCount;
     /** The number of shares that are not empty. */
     private int customerCount;
@@ -170,7 +170,7 @@ final class RequestQueue {
 
     private Share getShare(String customer) {
         if (customerCount == 0 && scheduler.getMonotonicMs() - lastProgressMs > IDLE_TIMEOUT_MS) {
-            window = new CongestionWindow(maxWindowSize);
+            window.resetSize();
             sharesByCustomer.clear();
         }
         Share share = sharesByCustomer.get(customer);
@@ -188,6 +188,7 @@ final class RequestQueue {
         boolean stalled = share.ownActiveCount >= MIN_STALLED_COUNT
                 && scheduler.getMonotonicMs() - lastProgressMs > window.getTargetMs();
         return !stalled
+                && (share.waiters.size() < window.getSize() || !window.isPaused(control.getLocalTimeMs()))
                 && (priorityQueue == null || priorityQueue.waitingShares.isEmpty())
                 && (activeCount < window.getSize() || share.ownActiveCount < window.getSize() / customerCount);
     }

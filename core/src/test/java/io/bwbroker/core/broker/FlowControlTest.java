@@ -46,6 +46,24 @@ class FlowControlTest {
     }
 
     @Test
+    void slowFirstAnswersDoNotLeaveStandingQueue() {
+        OverloadModel model = new OverloadModel(1);
+        Client flood = model.createClient("jelvane", "z");
+        Client secondCustomer = model.createClient("second", "z");
+
+        model.hub.setupsPerS = 0;
+        model.runFor(500, () -> flood.reserve(3));
+        model.hub.setupsPerS = 1000;
+        model.runFor(5000, () -> flood.reserve(3));
+        model.runFor(3000, () -> {
+            flood.reserve(3);
+            secondCustomer.reserve(model.nowMs % 100 == 0 ? 1 : 0);
+        });
+
+        assertThat(secondCustomer.maxLatencyMs).isBetween(1L, 250L);
+    }
+
+    @Test
     void coldFederationRefusesNothing() {
         OverloadModel model = new OverloadModel(35);
         Client kickoff = model.createClient("jelvane", "z");
@@ -90,6 +108,22 @@ class FlowControlTest {
         model.runFor(2000, () -> client.reserve(1));
 
         assertThat(client.maxLatencyMs).isBetween(560L, 570L);
+    }
+
+    @Test
+    void windowRecoversAfterRouteHasBecomeSlower() {
+        OverloadModel model = new OverloadModel(1);
+        Client client = model.createClient("jelvane", "z");
+        Runnable step = () -> client.reserve(model.nowMs % 5 == 0 ? 1 : 0);
+
+        model.runFor(1000, step);
+        model.hub.distanceMs = 100;
+        model.runFor(25_000, step);
+        client.maxLatencyMs = 0;
+        model.runFor(1000, step);
+
+        assertThat(client.refusedCount).isZero();
+        assertThat(client.maxLatencyMs).isBetween(200L, 210L);
     }
 
     @Test
