@@ -77,7 +77,7 @@ final class CongestionWindow {
         }
         Base base = basesByRoute.computeIfAbsent(route.domains(), _ -> new Base());
         double driftMs = Math.min(1, (double) (nowMs - base.updateMs) / BASE_DRIFT_PERIOD_MS);
-        base.roundTripMs = Math.min(base.roundTripMs + driftMs, Math.min(roundTripMs, MAX_BASE_ROUND_TRIP_MS));
+        base.roundTripMs = Math.min(base.roundTripMs + driftMs, (double) Math.min(roundTripMs, MAX_BASE_ROUND_TRIP_MS));
         base.updateMs = nowMs;
         return (long) base.roundTripMs;
     }
