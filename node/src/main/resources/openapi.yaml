@@ -1007,8 +1007,8 @@ components:
     Labels:
       type: object
       description: |
-        At most 16, which stay at the origin. A name has no colon, and a value has 1 to 256 bytes. An extension or
-        replacement without labels inherits them.
+        At most 16, which stay at the origin. A name has no colon, and a value has 1 to 256 bytes. An extension,
+        replacement or retry without labels inherits them.
       additionalProperties: {type: string}
     GroupRequest:
       type: object

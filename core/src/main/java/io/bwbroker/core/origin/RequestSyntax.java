@@ -148,7 +148,11 @@ final class RequestSyntax {
 
     /** @throws InvalidInputException naming the JSON fields in which the normalized {@code request} differs from that of {@code existing} */
     static void checkRepetition(Reservation existing, ReservationRequest request) {
-        ReservationRequest original = removeEmptyPaths(existing.getRequest());
+        ReservationRequest original = removeEmptyPaths(
+                // As in a replacement, omitted labels mean the existing ones.
+                request.getLabelsCount() == 0
+                        ? existing.getRequest().toBuilder().clearLabels().build()
+                        : existing.getRequest());
         if (!original.equals(request)) {
             String names = ReservationRequest.getDescriptor().getFields().stream()
                     .filter(field -> !Objects.equals(getValue(original, field), getValue(request, field)))
