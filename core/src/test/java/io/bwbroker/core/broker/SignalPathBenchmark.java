@@ -22,7 +22,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,7 +190,8 @@ public final class SignalPathBenchmark {
                     ByteBuffer payload = session.codec.encodeSignals(session.outbox);
                     session.outbox.clear();
                     sentBytes += payload.limit();
-                    session.receiver.inbox.add(new Frame(domainId, Arrays.copyOf(payload.array(), payload.limit())));
+                    session.receiver.inbox.add(
+                            new Frame(domainId, ByteString.copyFrom(payload).toByteArray()));
                 }
             }
         }

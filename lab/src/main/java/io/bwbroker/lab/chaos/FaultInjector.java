@@ -118,7 +118,7 @@ final class FaultInjector {
     private static void replaceJvmFlags(List<String> command) {
         List<String> flags = command.subList(1, command.indexOf("-cp"));
         List<String> userFlags =
-                List.of(System.getenv().getOrDefault("BWBROKER_NODE_OPTS", "").split("\s+"));
+                List.of(System.getenv().getOrDefault("BWBROKER_NODE_OPTS", "").split("\\s+"));
         flags.removeIf(flag -> !flag.startsWith("-Djava.library.path=") && !userFlags.contains(flag));
         flags.addFirst("@" + Installation.locateCurrent().getNodeJar().resolveSibling("node.options"));
     }

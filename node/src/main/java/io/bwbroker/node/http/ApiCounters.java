@@ -1,5 +1,6 @@
 package io.bwbroker.node.http;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -10,13 +11,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /** What the API counts on the state thread. Plain fields keep the Prometheus client unloaded until the first scrape. */
 public final class ApiCounters {
     /** The upper bounds of the buckets of the setup duration. */
-    public static final double[] DURATION_BOUNDS_S = {
-        0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5, 5, Double.POSITIVE_INFINITY
-    };
+    public static final ImmutableDoubleArray DURATION_BOUNDS_S = ImmutableDoubleArray.of(
+            0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5, 5, Double.POSITIVE_INFINITY);
 
     public final AtomicLongArray responseCountsByStatus = new AtomicLongArray(600);
     public final Map<Refusal.Reason, Long> refusalCounts = new EnumMap<>(Refusal.Reason.class);
-    public final long[] durationCounts = new long[DURATION_BOUNDS_S.length];
+    public final long[] durationCounts = new long[DURATION_BOUNDS_S.length()];
     public long confirmedCount;
     public long pendingCount;
     public double durationSumS;
@@ -36,7 +36,7 @@ public final class ApiCounters {
         }
         double durationS = durationNanos / 1e9;
         int index = 0;
-        while (durationS > DURATION_BOUNDS_S[index]) {
+        while (durationS > DURATION_BOUNDS_S.get(index)) {
             index++;
         }
         durationCounts[index]++;

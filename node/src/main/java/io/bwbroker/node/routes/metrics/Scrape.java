@@ -87,7 +87,7 @@ public final class Scrape {
         exposition.addHistogram(
                 "setup_duration_seconds",
                 "Time from a complete PUT to its answer on the leader.",
-                ApiCounters.DURATION_BOUNDS_S,
+                ApiCounters.DURATION_BOUNDS_S.toArray(),
                 durationCounts,
                 durationSumS);
         Exposition.Family responses = exposition.addCounters("http_responses", "Responses of this node.");
