@@ -8,7 +8,7 @@ import java.util.OptionalLong;
  * a node with cold caches walks the tree once for many of them. See journal/compact-calendars.md.
  */
 public final class Calendar {
-    private static final int MAX_BUFFERED_COUNT = 32;
+    private static final int MAX_BUFFERED_COUNT = 128;
     private static final int VALUES_PER_ADDITION = 3;
 
     private ChangeTree tree = new ChangeTree(true);
@@ -76,8 +76,15 @@ public final class Calendar {
 
     private void applyBuffer() {
         if (bufferLength > 0) {
+            long startLoad = 0;
             for (int index = 0; index < bufferLength; index += VALUES_PER_ADDITION) {
-                addChange(buffer[index], buffer[index + 2]);
+                // The feeds of a kickoff share their start, so a run of them changes it once.
+                startLoad += buffer[index + 2];
+                int nextIndex = index + VALUES_PER_ADDITION;
+                if (nextIndex == bufferLength || buffer[nextIndex] != buffer[index]) {
+                    addChange(buffer[index], startLoad);
+                    startLoad = 0;
+                }
                 addChange(buffer[index + 1], -buffer[index + 2]);
             }
             bufferLength = 0;
@@ -89,7 +96,7 @@ public final class Calendar {
     private void addChange(long timeS, long change) {
         if (timeS <= horizonS) {
             loadAtHorizon += change;
-        } else {
+        } else if (change != 0) {
             tree = tree.addChange(timeS, change);
         }
     }
