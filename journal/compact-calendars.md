@@ -33,3 +33,19 @@ fewer cache misses per wake-up, does not show in a loop.
 
 A domain admits one live reservation for each 384 bytes of its leader's heap, twice the worst case. One neighbour may have half of them and one
 customer a quarter. With equal shares, one customer would use up its origin's share in the next domain, and so block that origin's other customers.
+
+## On a real load
+
+In a profile of 15 domains at 750 setups/s with C1 (`c2f2229`, five domains sampled), the calendars were 0.4% of the leaders' state threads and 1.1% of the
+followers'. With the AVL trees of `92ab653` they were 1.5% and 2.3%, in one run each. On one transit leader with C2 at 28,600 setups/s (`d56da5a`), the tree was still 7.7% of the state thread.
+
+So two changes were tried in a loop on one link with C2: 200,000 reservations, the best of six rounds, three alternating runs. In a kickoff, 20,000 feeds share a start.
+
+| Variant | Kickoff, ns each | All times distinct, ns each |
+| --- | --- | --- |
+| Before | 439, 398, 445 | 3,823, 2,958, 3,519 |
+| One change for a run of equal starts | 373, 349, 436 | 3,520, 2,784, 2,630 |
+| **That, and a buffer of 128** | 306, 326, 259 | 3,413, 3,660, 2,409 |
+| That, and a buffer of 256 | 261, 375, 250 | 3,039, 2,113, 2,491 |
+
+128 was chosen, because a query must first empty the buffer, and 256 was no clear gain for a kickoff.
