@@ -7,11 +7,12 @@ import select
 import ssl
 import time
 from collections import defaultdict, deque
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from acceptance.record import Call
+from acceptance.record import PUT_STATUSES, Call
 from acceptance.times import wait_until
 from acceptance.topology import Json
 
@@ -110,12 +111,39 @@ class DomainClient:
 
     def call_until_final(self, method: str, request_id: str, body: Any = None, **options: Any) -> Response:
         """Repeats `call_once` while the status is 202 or retryable."""
+        return self._repeat_until_final(
+            f"{method} {request_id}", lambda: self.call_once(method, request_id, body, **options)
+        )
 
+    def put_group_once(self, group_id: str, members: dict[str, Json], **options: Any) -> Response:
+        """Records one call for each of `members`, which are bodies by request ID."""
+        sent_s = time.monotonic()
+        body = {"reservations": [{"request_id": request_id} | member for request_id, member in members.items()]}
+        response = self.send_once("PUT", f"/v1/groups/{group_id}", self.customer_tokens["jelvane"], body, **options)
+        received_s = time.monotonic()
+        documents = {}
+        if response.status in PUT_STATUSES.values():
+            assert (response.body["group_id"], PUT_STATUSES[response.body["outcome"]]) == (group_id, response.status)
+            documents = {document["request_id"]: document for document in response.body["reservations"]}
+            assert documents.keys() == members.keys(), response
+        for request_id, member in members.items():
+            document = documents.get(request_id)
+            status = PUT_STATUSES[document["outcome"]] if document else response.status
+            reservation_id = f"{self.id}/jelvane/{request_id}"
+            self._calls.append(
+                Call(reservation_id, "PUT", member, sent_s, received_s, status, document, response.status)
+            )
+        return response
+
+    def put_group_until_final(self, group_id: str, members: dict[str, Json]) -> Response:
+        return self._repeat_until_final(f"PUT {group_id}", lambda: self.put_group_once(group_id, members))
+
+    def _repeat_until_final(self, description: str, send_call: Callable[[], Response]) -> Response:
         def poll_response() -> Response | None:
-            response = self.call_once(method, request_id, body, **options)
+            response = send_call()
             return None if response.status in (202, *RETRYABLE_STATUSES) else response
 
-        return wait_until(f"domain={self.id} gives a final answer to {method} {request_id}", poll_response)
+        return wait_until(f"domain={self.id} gives a final answer to {description}", poll_response)
 
     def read_listing(self, name: str) -> list[Json]:
         response = self.send_request("GET", f"/v1/domain/{name}", self.operator_token)

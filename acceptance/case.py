@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from typing import Any, ClassVar
 
 from acceptance.api import DomainClient, Response
+from acceptance.change_promises import find_change_violations
 from acceptance.cluster import Cluster
 from acceptance.observer import complete_record, wait_until_reachable
 from acceptance.promises import find_violations, list_by_outcome
@@ -26,7 +27,7 @@ def assert_promises(cluster: Cluster) -> None:
     """Keeps the cluster's logs and data if the assertion fails."""
     cluster.keep_directory = True
     complete_record(cluster)
-    violations = find_violations(cluster.record)
+    violations = find_violations(cluster.record) + find_change_violations(cluster.record)
     assert not violations, "\n".join([f"{len(violations)} violations in {cluster.work_directory}", *violations[:10]])
     cluster.keep_directory = False
 
@@ -141,5 +142,5 @@ class FaultTestCase(unittest.TestCase):
         statuses = Counter(call.status for call in record.calls)
         reasons = Counter(reservation["refusal"]["reason"] for reservation in list_by_outcome(record, "refused"))
         print(f"requests={len(record.reservations)} {dict(statuses)} {dict(reasons)}", end=" ", file=sys.stderr)
-        self.assertLessEqual(set(statuses), {0, 200, 201, 202, 404, 409, 429, 503})
+        self.assertLessEqual(set(statuses), self.workload.expected_statuses)
         self.assertGreater(reasons["capacity"], 0, "the workload filled no link")

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
 
-from acceptance.record import Call, Record
+from acceptance.record import PUT_STATUSES, Call, Record
 from acceptance.times import parse_time
 from acceptance.topology import Json, list_links
 
@@ -56,6 +56,39 @@ def find_send_times(record: Record, method: str) -> dict[str, float]:
     return find_first_times((call for call in record.calls if call.method == method), lambda call: call.sent_s)
 
 
+def get_related_id(reservation: Json, field: str) -> str | None:
+    """Returns the full ID, with the origin and the customer, that `field` of `reservation` names."""
+    return f"{reservation['reservation_id'].rpartition('/')[0]}/{reservation[field]}" if field in reservation else None
+
+
+def find_release_send_times(record: Record) -> dict[str, float]:
+    """Returns when a client first sent a DELETE, or the replacement that was confirmed."""
+    times = find_send_times(record, "DELETE")
+    put_sent_s = find_send_times(record, "PUT")
+    for reservation in list_by_outcome(record, "confirmed"):
+        if old_id := get_related_id(reservation, "replaces"):
+            times[old_id] = min(times[old_id], put_sent_s[reservation["reservation_id"]])
+    return times
+
+
+def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) -> list[Json]:
+    """Returns negative loads, so that a link counts the larger of an allocation and one hold that replaces it."""
+    replacements = {
+        get_related_id(record.reservations.get(hold["reservation_id"], {}), "replaces"): hold for hold in holds
+    }
+    overlaps = (
+        {
+            "links": set(old["links"]) & set(hold["links"]),
+            "mbps": -min(old["mbps"], hold["mbps"]),
+            "start": max(old["start"], hold["start"]),
+            "end": min(old["end"], hold["end"]),
+        }
+        for old in allocations
+        if (hold := replacements.get(old["reservation_id"]))
+    )
+    return [overlap for overlap in overlaps if overlap["start"] < overlap["end"]]
+
+
 def extract_final_fields(document: Json) -> Json:
     return {name: document.get(name) for name in FINAL_FIELDS}
 
@@ -95,14 +128,14 @@ def check_capacity(record: Record) -> Iterator[str]:
     """Promise 1, from the clients' confirmations, the final and the sampled listings, and the reported peaks."""
     capacities = record.topology.capacities
     confirmed_s = find_answer_times(record, "outcome", "confirmed")
-    delete_sent_s = find_send_times(record, "DELETE")
+    release_sent_s = find_release_send_times(record)
     for link_id, reservations in group_by_link(list_confirmations(record)).items():
         for reservation in reservations:
             instant_s = confirmed_s[reservation["reservation_id"]]
             concurrent = (
                 other
                 for other in reservations
-                if confirmed_s[other["reservation_id"]] <= instant_s < delete_sent_s[other["reservation_id"]]
+                if confirmed_s[other["reservation_id"]] <= instant_s < release_sent_s[other["reservation_id"]]
             )
             peak_mbps = compute_peak_mbps(concurrent, reservation["start"], reservation["end"])
             if peak_mbps > capacities[link_id]:
@@ -114,7 +147,8 @@ def check_capacity(record: Record) -> Iterator[str]:
         # An allocation in both listings existed when the holds were listed.
         later_ids = {allocation["reservation_id"] for allocation in sample.allocations_after}
         allocations = [line for line in sample.allocations_before if line["reservation_id"] in later_ids]
-        for link_id, loads in group_by_link(allocations + sample.holds).items():
+        overlaps = list_overlaps(record, allocations, sample.holds)
+        for link_id, loads in group_by_link(allocations + sample.holds + overlaps).items():
             if (peak_mbps := compute_peak_mbps(loads)) > capacities[link_id]:
                 yield f"link={link_id} has allocations and holds with peak_mbps={peak_mbps}"
         for link in sample.links:
@@ -129,21 +163,33 @@ def check_refusals(record: Record) -> Iterator[str]:
     released_s = find_answer_times(record, "state", "released")
     reservations_by_link = group_by_link(list_by_outcome(record, "confirmed"))
     decisions = collect_decisions(record)
+    members_by_group = collect_groups(record)
     for reservation in list_by_outcome(record, "refused"):
         reservation_id, refusal = reservation["reservation_id"], reservation["refusal"]
         for hop in reservation["hops"]:
             if (hop["domain"], reservation_id, hop["decision"]) not in decisions or "charge_micros" in hop:
                 yield f"the refused {reservation_id} has hop={hop} with a charge or without a listed decision"
         if refusal["reason"] == "capacity":
-            possibly_concurrent = (
+            group_id = get_related_id(reservation, "group_id")
+            members = members_by_group[group_id] if group_id else [reservation]
+            possibly_concurrent = [
                 other
                 for other in reservations_by_link[refusal["link"]]
                 if put_sent_s[other["reservation_id"]] <= refused_s[reservation_id]
                 and released_s[other["reservation_id"]] >= put_sent_s[reservation_id]
-            )
-            peak_mbps = compute_peak_mbps(possibly_concurrent, reservation["start"], reservation["end"])
-            if peak_mbps + reservation["mbps"] <= record.topology.capacities[refusal["link"]]:
-                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had peak_mbps={peak_mbps}"
+                and other["reservation_id"] != get_related_id(reservation, "replaces")
+            ]
+            peak_mbps = compute_peak_mbps(possibly_concurrent + members, reservation["start"], reservation["end"])
+            if peak_mbps <= record.topology.capacities[refusal["link"]]:
+                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had room at {peak_mbps=}"
+
+
+def collect_groups(record: Record) -> dict[str, list[Json]]:
+    members_by_group = defaultdict(list)
+    for reservation in record.reservations.values():
+        if group_id := get_related_id(reservation, "group_id"):
+            members_by_group[group_id].append(reservation)
+    return members_by_group
 
 
 def collect_decisions(record: Record) -> set[tuple[str, str, str]]:
@@ -226,12 +272,16 @@ def check_charges(record: Record) -> Iterator[str]:
             yield f"{reservation_id} has hops={hops}, expected domains={domain_ids} with prices={prices}"
         if reservation["total_micros"] != sum(prices):
             yield f"{reservation_id} has total_micros={reservation['total_micros']}, expected {sum(prices)}"
+        replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "")
+        shared_ids = {hop["domain"] for hop in replacement["hops"]} if replacement else set()
         payers = [reservation_id.split("/")[1], *domain_ids]
         for index, domain_id in enumerate(domain_ids):
             expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
             if reservation["state"] == "released":
                 unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
                 refund_micros = topology.compute_usage_micros(domain_id, mbps, duration_s) * unused_s // duration_s
+                if domain_id in shared_ids:
+                    refund_micros += topology.domains_by_id[domain_id]["pricing"]["setup_fee_micros"]
                 expected["credits"][domain_id, reservation_id, refund_micros] += 1
     for name, fields in (("charges", ("payer", "downstream_micros")), ("credits", ())):
         actual = Counter(
@@ -256,8 +306,7 @@ def check_idempotence(record: Record) -> Iterator[str]:
     known_s = find_answer_times(record, "outcome", "pending", "confirmed", "refused")
     final_s = find_answer_times(record, "outcome", "confirmed", "refused")
     released_s = find_answer_times(record, "state", "released")
-    delete_sent_s = find_send_times(record, "DELETE")
-    put_statuses = {"confirmed": 201, "refused": 409, "pending": 202}
+    release_sent_s = find_release_send_times(record)
     for call in record.calls:
         reservation_id, outcome = call.reservation_id, get_outcome(call)
         if call.sent_s > known_s[reservation_id] and call.status == 404:
@@ -273,12 +322,12 @@ def check_idempotence(record: Record) -> Iterator[str]:
             yield f"{reservation_id} was pending after a final answer: {call}"
         if call.sent_s > released_s[reservation_id] and call.response.get("state") != "released":
             yield f"{reservation_id} was not released after its release: {call}"
-        if call.response.get("state") in ("releasing", "released") and call.received_s < delete_sent_s[reservation_id]:
+        if call.response.get("state") in ("releasing", "released") and call.received_s < release_sent_s[reservation_id]:
             yield f"{reservation_id} was released without a DELETE: {call}"
         if call.method == "PUT":
             request = call.request if isinstance(call.request, dict) else {}
             names = request.keys() & {"source", "destination", "mbps"}
-            if call.status != put_statuses[outcome] or any(call.response[name] != request[name] for name in names):
+            if call.status != PUT_STATUSES[outcome] or any(call.response[name] != request[name] for name in names):
                 yield f"the status or the document does not match the request: {call}"
 
 

@@ -5,6 +5,8 @@ from typing import Any
 
 from acceptance.topology import Json, Topology
 
+PUT_STATUSES = {"confirmed": 201, "refused": 409, "pending": 202}
+
 
 @dataclass
 class Call:
@@ -15,6 +17,8 @@ class Call:
     received_s: float
     status: int
     response: Json | None
+    group_status: int | None = None
+    """Set if this is one member's part of a call about a group. `status` then follows from the member's outcome."""
 
 
 @dataclass

@@ -142,6 +142,9 @@ class LifecycleTest(ClusterTestCase):
             self.assert_call(200, "DELETE", base["request_id"])
             self.assertEqual(self.assert_call(201, "PUT", extension["request_id"], body), extension)
             base = extension
+        self.assert_confirmed(offset_s=7200, mbps=6000)
+        refused = self.assert_call(409, "PUT", create_request_id(), {"extends": base["request_id"], "duration_s": 1800})
+        self.assertEqual(refused["refusal"]["reason"], "capacity")
         self.assert_rejected(
             {"extends": self.assert_refused("capacity", "n4", "l45", mbps=10_001)["request_id"], "duration_s": 60}
         )
@@ -163,8 +166,14 @@ class LifecycleTest(ClusterTestCase):
             self.assertLessEqual({"path", "hops", "total_micros"}, unavailable.keys())
         self.assertEqual(read_listings(), listings)
         reservation = self.assert_confirmed(mbps=10_000)
-        for name in ("path", "hops", "total_micros"):
+        for name in ("path", "total_micros"):
             self.assertEqual(quote[name], reservation[name])
+        full_refund = {"refund_tiers": [{"min_notice_s": 0, "refund_percent": 100}]}
+        expected_hops = [
+            hop | full_refund | {"refundable_micros": self.topology.compute_usage_micros(hop["domain"], 10_000, 3600)}
+            for hop in reservation["hops"]
+        ]
+        self.assertEqual(quote["hops"], expected_hops)
         self.assertIs(request_quote(mbps=1)["available"], False)
 
     def test_reservation_pages_and_filters(self):

@@ -1,13 +1,15 @@
-"""Shows that each check of promises.py can fail, by falsifying the record of a real cluster."""
+"""Shows that each check of promises.py and change_promises.py can fail, by falsifying the record of a real cluster."""
 
 import copy
+import time
 import unittest
 from contextlib import closing
 
-from acceptance import promises
+from acceptance import change_promises, promises
 from acceptance.case import assert_promises
 from acceptance.cluster import Cluster
 from acceptance.observer import wait_until_reachable
+from acceptance.times import DAY_S, format_time
 from acceptance.topologies import PAIR
 
 CONFIRMED_ID = "a/jelvane/confirmed"
@@ -126,3 +128,52 @@ class FalsifiedRecordTest(unittest.TestCase):
     def test_refusal_that_would_have_fitted(self):
         self.record.reservations[REFUSED_ID]["mbps"] = 4000
         self.assert_violation(promises.check_refusals, "was refused for capacity")
+
+
+class FalsifiedChangeRecordTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        with closing(Cluster(PAIR)) as cluster:
+            cluster.start_nodes()
+            origin = cluster.domains["a"]
+            start = format_time(time.time() + DAY_S)
+            body = {"source": "site-a", "destination": "site-b", "mbps": 5000, "start": start, "duration_s": 3600}
+            origin.put_group_until_final("match", {"old": body | {"labels": {"match": "m1"}}, "sibling": body})
+            for request_id in ("winner", "loser"):
+                origin.call_until_final("PUT", request_id, {"replaces": "old"})
+            origin.call_until_final("GET", "old")
+            wait_until_reachable(cluster)
+            assert_promises(cluster)
+        cls.original_record = cluster.record
+
+    def setUp(self):
+        self.record = copy.deepcopy(self.original_record)
+        self.documents = {item["request_id"]: item for item in self.record.reservations.values()}
+        self.calls = {call.reservation_id.rpartition("/")[2]: call for call in self.record.calls}
+
+    def assert_violation(self, check, expected_text):
+        self.assertIn(expected_text, "\n".join(check(self.record)))
+
+    def test_two_winners(self):
+        self.documents["loser"]["outcome"] = "confirmed"
+        self.assert_violation(change_promises.check_winners, "but winners=")
+
+    def test_old_reservation_that_is_booked_after_the_confirmation(self):
+        self.calls["old"].response["state"] = "scheduled"
+        self.assert_violation(change_promises.check_winners, "was not released after")
+
+    def test_race_without_a_winner(self):
+        self.documents["old"]["state"] = "scheduled"
+        self.assert_violation(change_promises.check_losers, "has no winner")
+
+    def test_lost_labels(self):
+        del self.calls["winner"].response["labels"]
+        self.assert_violation(change_promises.check_inheritance, "labels is neither")
+
+    def test_partly_confirmed_group(self):
+        self.documents["sibling"]["outcome"] = "refused"
+        self.assert_violation(change_promises.check_groups, "has outcomes=")
+
+    def test_setup_fee_that_is_not_credited(self):
+        self.record.listings["b"]["credits"][0]["amount_micros"] -= PAIR.domains[1]["pricing"]["setup_fee_micros"]
+        self.assert_violation(promises.check_charges, "missing from the credits")

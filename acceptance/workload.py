@@ -23,6 +23,8 @@ CLIENT_TIMEOUTS_S = (0.003, 0.02, 0.3, 1, 6)
 
 
 class Workload:
+    expected_statuses = frozenset({0, 200, 201, 202, 404, 409, 429, 503})
+
     def __init__(self, cluster: Cluster) -> None:
         self.requests: dict[str, tuple[DomainClient, Json]] = {}
         self._cluster = cluster
