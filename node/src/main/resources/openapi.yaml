@@ -1145,6 +1145,7 @@ components:
         decision: {type: string, enum: [admit, refuse]}
         charge_micros: {type: integer, format: int64, description: "Absent in a refusal."}
         refundable_micros: {type: integer, format: int64, description: "In a quote: the part of the charge that the tiers apply to."}
+        carried_micros: {type: integer, format: int64, description: "In the quote of a replacement: the part of refundable_micros that no release refunds, because the tiers would have kept it of the old reservation."}
         refund_tiers: {type: array, items: {$ref: "#/components/schemas/RefundTier"}, description: "In a quote."}
     Refusal:
       type: object

@@ -42,6 +42,8 @@ public final class Coordinator implements OriginListener {
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
     private static final long SEQUENCES_PER_MS = 1000;
     private static final long MAX_GROUP_ARRIVAL_LEAD_MS = 1000;
+    /** Bounds the delay of an answer while a domain on the path is down. */
+    private static final long UNCERTAIN_RELEASE_TIMEOUT_MS = 1000;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -64,6 +66,7 @@ public final class Coordinator implements OriginListener {
 
     private long attemptCount;
     private long lastGroupArrivalMs;
+    private long uncertainReleasesUntilMs = Long.MIN_VALUE;
 
     public Coordinator(
             DomainState state,
@@ -145,6 +148,13 @@ public final class Coordinator implements OriginListener {
                         && completion.getCustomer().equals(customer))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns whether the reservation is {@code RELEASING}, but a state that a rollback has lost may have shown it as released. */
+    boolean mayBeReleased(ByteString reservationKey) {
+        return context.getNowMs() < uncertainReleasesUntilMs
+                && context.state().findOpenReservation(reservationKey) instanceof Reservation open
+                && open.getPhase() == Reservation.Phase.RELEASING;
     }
 
     Relations getRelations() {
@@ -324,6 +334,9 @@ public final class Coordinator implements OriginListener {
                     || state.findOpenReservation(key) == null
                     || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
                 continue;
+            }
+            if (reservation.getPhase() == Reservation.Phase.RELEASING) {
+                uncertainReleasesUntilMs = context.getNowMs() + UNCERTAIN_RELEASE_TIMEOUT_MS;
             }
             LocalAttempt inherited = attemptsByReservation.get(key);
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {

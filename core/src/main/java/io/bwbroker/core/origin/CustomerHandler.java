@@ -23,6 +23,8 @@ public final class CustomerHandler {
     /** Stands for the request ID of a quote, which has none. */
     private static final String QUOTE_REQUEST_ID = "quote";
 
+    private static final long RELEASE_POLL_INTERVAL_MS = 20;
+
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
@@ -272,9 +274,13 @@ public final class CustomerHandler {
         }
     }
 
-    /** Runs {@code handler} once reading {@code key} does not block. */
+    /** Runs {@code handler} once reading {@code key} does not block, and cannot show a finished release as open. */
     void load(ByteString key, PendingCall<?> call, Runnable handler) {
-        reader.runWhenResident(key, () -> call.runHandler(handler));
+        if (coordinator.mayBeReleased(key)) {
+            coordinator.getScheduler().schedule(RELEASE_POLL_INTERVAL_MS, () -> load(key, call, handler));
+        } else {
+            reader.runWhenResident(key, () -> call.runHandler(handler));
+        }
     }
 
     private Reservation getExisting(ByteString key) {

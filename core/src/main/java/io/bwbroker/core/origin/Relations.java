@@ -40,17 +40,20 @@ record Relations(DomainState state, LeaderLog log) {
             return LogRecord.newBuilder().setReservation(reservation);
         }
         Map<String, Reservation> changes = new LinkedHashMap<>();
-        Reservation old = isBooked(reservation)
-                ? find(reservation, reservation.getRequest().getReplaces())
-                : null;
+        Reservation old = find(reservation, reservation.getRequest().getReplaces());
         Reservation result = reservation;
-        if (old != null && old.getPhase() == Reservation.Phase.CONFIRMED) {
+        if (old != null && isBooked(old)) {
             Reservation releasing = Completion.beginRelease(log, old, reservation.getArrivalMs() / 1000)
                     .setReplacedBy(reservation.getRequestId())
                     .build();
             updateLists(releasing, changes);
             result = takeOverLists(reservation, old);
             changes.put(old.getRequestId(), releasing);
+        } else if (old != null && old.getReplacedBy().isEmpty()) {
+            // A recovery has returned the release before the replacement.
+            changes.put(
+                    old.getRequestId(),
+                    old.toBuilder().setReplacedBy(reservation.getRequestId()).build());
         }
         updateLists(result, changes);
         return LogRecord.newBuilder().setReservation(result).addAllRelatedReservations(changes.values());

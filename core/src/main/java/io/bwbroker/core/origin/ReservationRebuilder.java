@@ -28,7 +28,9 @@ public record ReservationRebuilder(Coordinator coordinator) {
             return null;
         }
         Reservation referenced = findReservation(local, referencedId);
-        return referenced == null || referenced.getPhase() == Reservation.Phase.UNDECIDED
+        return referenced == null
+                        || referenced.getPhase() == Reservation.Phase.UNDECIDED
+                        || (request.hasReplaces() && coordinator.findOperation(createKey(local, referencedId)) != null)
                 ? "it refers to " + referencedId + ", which is not recovered"
                 : null;
     }

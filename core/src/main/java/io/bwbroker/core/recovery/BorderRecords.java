@@ -42,6 +42,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
                         .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList());
             }
+        } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
+            record.setContext(hold.getContext().toBuilder().clearSiblings());
         }
         return record.addAllOffers(segment.getDownstreamOffersList()).build();
     }
@@ -60,7 +62,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<ByteString> receipts = ReceiptSealer.limitSize(record.getCommitReceiptsList());
         int downstreamCount = local.attempt().getDomainsCount() - local.index() - 1;
         if (neighbourId.equals(local.getUpstreamDomain()) && offers.size() == downstreamCount + 1) {
-            return verifyVote(local, record, receipts);
+            return verifyVote(local.withContext(record.getContext()), record, receipts);
         }
         if (neighbourId.equals(local.getDownstreamDomain()) && offers.size() == downstreamCount) {
             for (int i = 0; i < receipts.size(); i++) {

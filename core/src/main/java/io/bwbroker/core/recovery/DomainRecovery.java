@@ -163,7 +163,12 @@ final class DomainRecovery {
     /** Returns whether {@code page} was expected. */
     boolean onPage(String neighbourId, ScanPage page) {
         NeighbourScan scan = scansByNeighbour.get(neighbourId);
-        return scan != null && scan.onPage(page);
+        boolean expected = scan != null && scan.onPage(page);
+        if (expected && page.getLast()) {
+            // Customers' releases may pass from now on, and must not overtake a replacement that only awaits its turn.
+            scansByNeighbour.values().forEach(NeighbourScan::retryDeferredRecords);
+        }
+        return expected;
     }
 
     /** Keeps running while the domain awaits its operator, who may import a neighbour that the backup lacked. */

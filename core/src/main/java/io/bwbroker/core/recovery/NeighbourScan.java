@@ -107,10 +107,14 @@ final class NeighbourScan {
                         new Conflict(deferred.record.local().getReservationId(), neighbourId, deferred.obstacle));
     }
 
-    void checkProgress() {
+    void retryDeferredRecords() {
         for (int count = Math.min(deferredRecords.size(), MAX_RETRY_COUNT); count > 0; count--) {
             adoptRecord(deferredRecords.pollFirstEntry().getValue().record);
         }
+    }
+
+    void checkProgress() {
+        retryDeferredRecords();
         if (openRequest == null) {
             requestStatus();
         } else if (scheduler.getMonotonicMs() - lastSendMs >= RESEND_INTERVAL_MS) {

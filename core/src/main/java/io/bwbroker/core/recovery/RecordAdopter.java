@@ -29,7 +29,7 @@ record RecordAdopter(
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         Participant participant,
-        ReservationRebuilder reservations) {
+        ReservationRebuilder reservations, RecoveredReplacements replacements) {
     /**
      * Returns whether {@code record} shows a signal that follows a committed record of this domain, which is gone. A vote
      * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
@@ -60,10 +60,19 @@ record RecordAdopter(
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
         }
+        if (existing == null && replacements.awaitReplacedSegment(record)) {
+            return "the reservation that it replaces is not recovered";
+        }
         String obstacle = local.isOrigin() ? reservations.findObstacle(local, record.receipt(), awaitsPrimary) : null;
         AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
         if (obstacle == null && existing == null) {
             obstacle = addCommit(adoption, record);
+            // Later reservations may have taken the room of one that was replaced.
+            if (obstacle != null
+                    && adoption.hasHold()
+                    && replacements.findRelease(record, adoption.getHold()) instanceof VerifiedRecord released) {
+                return adoptRecord(released, awaitsPrimary);
+            }
         }
         if (obstacle != null) {
             return obstacle;
@@ -104,21 +113,20 @@ record RecordAdopter(
             // The lost state may have placed the hold again, under other terms.
             hold = hold.toBuilder().setOffer(record.receipt().getOffer()).build();
             adoption.setReplacesHold(true);
-            if (state.getOverlaps().isSharing(hold)) {
-                return "it shares load with the reservation that it replaces, whose release is not recovered";
-            }
         } else {
             Allocation.Builder allocation = local.createAllocation();
             String obstacle = collectOwnLinks(local, allocation);
-            if (obstacle == null && !record.isReleased()) {
-                obstacle = findFullLink(allocation.build());
-            }
             if (obstacle != null) {
                 return obstacle;
             }
-            hold = new DecisionFactory(state, environment)
-                    .createHold(local, allocation.build(), record.receipt().getOffer())
-                    .build();
+            hold = replacements.addReplacement(
+                    new DecisionFactory(state, environment)
+                            .createHold(
+                                    local, allocation.build(), record.receipt().getOffer()),
+                    record);
+        }
+        if (hold.hasReplacement()) {
+            participant.freeReplacedAllocation(hold);
         }
         adoption.setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
@@ -126,7 +134,7 @@ record RecordAdopter(
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllReceipts(record.commitReceipts())
                         .setTimeMs(environment.getDomainTimeMs()));
-        return null;
+        return adoption.getReplacesHold() || record.isReleased() ? null : findFullLink(hold.getAllocation());
     }
 
     private @Nullable String collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {

@@ -74,7 +74,8 @@ record Admitter(
         if (refusal != null) {
             return new Verdict.Refused(refusal);
         }
-        Segment replaced = local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log, signer) : null;
+        Segment replaced =
+                local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log::findSegment, signer) : null;
         Verdict verdict = state.getConfig()
                 .getAdmission()
                 .evaluateAttempt(
@@ -141,7 +142,7 @@ record Admitter(
         return new Verdict.Admissible(
                 allocation,
                 verdict.offer().toBuilder()
-                        .setUsageMicros(verdict.offer().getUsageMicros() - replacement.getCarriedMicros())
+                        .setCarriedMicros(replacement.getCarriedMicros())
                         .build(),
                 !state.getLinks().hasRoom(allocation, List.of(replacement.getOverlap())),
                 replacement.build());

@@ -118,6 +118,10 @@ record CommitHandler(
             return upstreamReceipts;
         }
         CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(participation.hold.getOffer());
+        if (participation.hold.hasReplacement()) {
+            receipt.setReplacedAttempt(participation.hold.getContext().getReplacedAttempt())
+                    .setReplacedCreditMicros(participation.hold.getReplacement().getCreditMicros());
+        }
         if (record.hasReservation()) {
             receipt.setReservation(ReservationReceipts.reduce(record.getReservation()));
         }

@@ -29,10 +29,12 @@ public final class OfferSigner {
     }
 
     private void putOffer(Offer offer) {
-        hasher.putLong(offer.getPriceMicros())
-                .putLong(offer.getUsageMicros())
-                .putLong(offer.getMac())
-                .putInt(offer.getRefundTiersCount());
+        hasher.putLong(offer.getPriceMicros()).putLong(offer.getUsageMicros()).putLong(offer.getMac());
+        if (offer.getCarriedMicros() != 0) {
+            // No count of tiers is negative, so an offer without the field keeps the MAC that is stored for it.
+            hasher.putInt(-1).putLong(offer.getCarriedMicros());
+        }
+        hasher.putInt(offer.getRefundTiersCount());
         for (int i = 0; i < offer.getRefundTiersCount(); i++) {
             RefundTier tier = offer.getRefundTiers(i);
             hasher.putLong(tier.getMinNoticeS()).putInt(tier.getRefundPercent());

@@ -138,6 +138,11 @@ public final class Participant implements NeighbourListener {
         return stalled.size();
     }
 
+    /** Frees the allocation that {@code hold} replaces, for a commit that is recovered. */
+    public void freeReplacedAllocation(Hold hold) {
+        releases.freeReplacedAllocation(hold);
+    }
+
     /** Returns the unresolved hold of the attempt, if there is one. */
     public @Nullable Hold findHold(LocalAttempt local) {
         Participation participation = participations.find(local.key());

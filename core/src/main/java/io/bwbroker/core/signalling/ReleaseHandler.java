@@ -18,7 +18,6 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -63,8 +62,9 @@ record ReleaseHandler(
     /** Frees the allocation that {@code hold} replaces, as the hold commits. The origin's {@code RELEASE} follows for the credits. */
     void freeReplacedAllocation(Hold hold) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), state.getDomainId());
-        Segment segment = Objects.requireNonNull(log.findSegment(old.key()));
-        if (!segment.hasReleasedAtS()) {
+        Segment segment = log.findSegment(old.key());
+        // A recovery may not have returned the segment yet.
+        if (segment != null && segment.hasHold() && !segment.hasReleasedAtS()) {
             freeAllocation(
                     old,
                     segment.toBuilder()

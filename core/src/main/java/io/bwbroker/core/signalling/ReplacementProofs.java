@@ -2,9 +2,9 @@ package io.bwbroker.core.signalling;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Segment;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +24,13 @@ public final class ReplacementProofs {
     }
 
     /** Returns the unreleased segment that {@code local} has proved to replace, or null. */
-    static @Nullable Segment findReplacedSegment(LocalAttempt local, LeaderLog log, OfferSigner signer) {
+    public static @Nullable Segment findReplacedSegment(
+            LocalAttempt local, Function<ByteString, @Nullable Segment> findSegment, OfferSigner signer) {
         AttemptContext context = local.context();
         LocalAttempt old = context.getReplacedAttempt().isEmpty()
                 ? null
                 : LocalAttempt.parse(context.getReplacedAttempt(), local.getDomain());
-        Segment segment = old == null ? null : log.findSegment(old.key());
+        Segment segment = old == null ? null : findSegment.apply(old.key());
         if (old == null || segment == null || !segment.hasHold() || segment.hasReleasedAtS()) {
             return null;
         }

@@ -94,6 +94,8 @@ public final class SignalValidator {
         for (int offerIndex = 0; offerIndex < expectedCount; offerIndex++) {
             Offer offer = signal.getOffers(offerIndex);
             if (offer.getUsageMicros() < 0
+                    || offer.getCarriedMicros() < 0
+                    || offer.getCarriedMicros() > offer.getUsageMicros()
                     || offer.getReplacementCreditMicros() < 0
                     || offer.getReplacementCreditMicros() > offer.getPriceMicros()
                     || offer.getUsageMicros() > offer.getPriceMicros()

@@ -215,6 +215,9 @@ public final class ReservationDocuments {
         }
         if (hop.hasOffer()) {
             json.writeNumberField("refundable_micros", hop.getOffer().getUsageMicros());
+            if (hop.getOffer().getCarriedMicros() > 0) {
+                json.writeNumberField("carried_micros", hop.getOffer().getCarriedMicros());
+            }
             List<RefundTier> tiers = hop.getOffer().getRefundTiersList();
             Json.writeObjects(
                     json,

@@ -139,7 +139,7 @@ class RandomRollbackTest {
         }
 
         private void makeCall() {
-            int kind = requests.isEmpty() ? 0 : random.nextInt(10);
+            int kind = requests.isEmpty() ? 0 : random.nextInt(13);
             if (kind < 5) {
                 List<String> domainIds = federation.getSpec().listDomainIds();
                 int originIndex = random.nextInt(domainIds.size());
@@ -154,6 +154,14 @@ class RandomRollbackTest {
                 sendRequest(requests.getLast());
             } else if (kind < 7) {
                 sendRequest(scheduler.drawElement(requests));
+            } else if (kind >= 10) {
+                Request old = scheduler.drawElement(requests);
+                ReservationRequest parameters = ReservationRequest.newBuilder()
+                        .setReplaces(old.id)
+                        .setMbps(1_000L * random.nextInt(1, 7))
+                        .build();
+                requests.add(new Request(old.originId, "r" + requests.size(), parameters));
+                sendRequest(requests.getLast());
             } else {
                 Request request = scheduler.drawElement(requests);
                 releases.add(request);

@@ -33,10 +33,8 @@ public final class Billing {
     public static long computeRefundMicros(Offer offer, Allocation allocation, long releasedAtS) {
         long durationS = allocation.getEndS() - allocation.getStartS();
         long unusedS = Math.clamp(allocation.getEndS() - releasedAtS, 0, durationS);
-
-        int percent = getRefundPercent(offer, allocation, releasedAtS);
-        return BigInteger.valueOf(offer.getUsageMicros())
-                .multiply(BigInteger.valueOf(unusedS * percent))
+        return computeRefundableCentimicros(offer, allocation, releasedAtS)
+                .multiply(BigInteger.valueOf(unusedS))
                 .divide(BigInteger.valueOf(durationS * 100))
                 .longValueExact();
     }
@@ -49,13 +47,12 @@ public final class Billing {
             Hold old, Allocation allocation, Offer offer, long releasedAtS) {
         Allocation oldAllocation = old.getAllocation();
         Offer oldOffer = old.getOffer();
-        long oldCarriedMicros = old.getReplacement().getCarriedMicros();
         long sharedS = Math.min(oldAllocation.getEndS(), allocation.getEndS())
                 - Math.max(releasedAtS, Math.max(oldAllocation.getStartS(), allocation.getStartS()));
         long carriedMicros = BigInteger.valueOf(oldOffer.getUsageMicros())
-                .multiply(BigInteger.valueOf(100L - getRefundPercent(oldOffer, oldAllocation, releasedAtS)))
+                .multiply(BigInteger.valueOf(100))
+                .subtract(computeRefundableCentimicros(oldOffer, oldAllocation, releasedAtS))
                 .divide(BigInteger.valueOf(100))
-                .add(BigInteger.valueOf(oldCarriedMicros))
                 .multiply(BigInteger.valueOf(Math.max(0, sharedS)))
                 .multiply(BigInteger.valueOf(Math.min(oldAllocation.getMbps(), allocation.getMbps())))
                 .divide(BigInteger.valueOf(oldAllocation.getEndS() - oldAllocation.getStartS())
@@ -63,8 +60,7 @@ public final class Billing {
                 .min(BigInteger.valueOf(offer.getUsageMicros()))
                 .longValueExact();
         long feeMicros = Math.min(
-                oldOffer.getPriceMicros() - oldOffer.getUsageMicros() - oldCarriedMicros,
-                offer.getPriceMicros() - offer.getUsageMicros());
+                oldOffer.getPriceMicros() - oldOffer.getUsageMicros(), offer.getPriceMicros() - offer.getUsageMicros());
         return Replacement.newBuilder()
                 .setReplacedSeq(old.getDecision().getSeq())
                 .setCarriedMicros(carriedMicros)
@@ -98,6 +94,14 @@ public final class Billing {
                 .divide(BigInteger.valueOf(durationS))
                 .longValueExact();
         return offer.getPriceMicros() - deliveredMicros - computeRefundMicros(offer, allocation, releasedAtS);
+    }
+
+    /** Returns hundredths of a micro for the whole interval. The domain keeps the larger of the tier's share and the carried one. */
+    private static BigInteger computeRefundableCentimicros(Offer offer, Allocation allocation, long releasedAtS) {
+        return BigInteger.valueOf(offer.getUsageMicros())
+                .multiply(BigInteger.valueOf(getRefundPercent(offer, allocation, releasedAtS)))
+                .min(BigInteger.valueOf(offer.getUsageMicros() - offer.getCarriedMicros())
+                        .multiply(BigInteger.valueOf(100)));
     }
 
     private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {

@@ -1,0 +1,105 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.signalling.OfferSigner;
+import io.bwbroker.core.signalling.ReplacementProofs;
+import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Replacement;
+import io.bwbroker.proto.Segment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the release of a replaced reservation from the commit of its replacement. A neighbour on both paths has freed the
+ * allocation itself, and so may have no receipt for this domain's release.
+ */
+final class RecoveredReplacements {
+    private final LeaderContext context;
+    private final OfferSigner signer;
+    /** The replacements that wait for the old segment, by its attempt. */
+    private final Map<ByteString, VerifiedRecord> waitingRecords = new HashMap<>();
+
+    RecoveredReplacements(LeaderContext context) {
+        this.context = context;
+        this.signer = new OfferSigner(context.state().getHeader());
+    }
+
+    /** Returns true, and remembers {@code record}, if it replaces an attempt through this domain that is not recovered. */
+    boolean awaitReplacedSegment(VerifiedRecord record) {
+        ByteString attempt = getReplacedAttempt(record);
+        if (attempt.isEmpty()
+                || LocalAttempt.parse(attempt, context.domainId()) == null
+                || context.log().findSegment(attempt) != null) {
+            waitingRecords.remove(attempt);
+            return false;
+        }
+        waitingRecords.put(attempt, record);
+        return true;
+    }
+
+    /** Returns {@code hold} with what it replaces, if {@code record} proves that. */
+    Hold addReplacement(Hold.Builder hold, VerifiedRecord record) {
+        Replacement.Builder replacement = findReplacement(record, context.log()::findSegment);
+        if (replacement != null) {
+            hold.setReplacement(replacement)
+                    .setContext(record.local().context().toBuilder().setReplacedAttempt(getReplacedAttempt(record)));
+        }
+        return hold.build();
+    }
+
+    /** Returns {@code old} as released if a waiting record has replaced it, or else null. {@code hold} is that of {@code old}. */
+    @Nullable
+    VerifiedRecord findRelease(VerifiedRecord old, Hold hold) {
+        VerifiedRecord waiting = waitingRecords.get(old.local().key());
+        Segment segment = Segment.newBuilder()
+                .setHold(hold)
+                .addAllDownstreamOffers(old.downstreamOffers())
+                .build();
+        Replacement.Builder replacement = waiting == null ? null : findReplacement(waiting, _ -> segment);
+        if (waiting == null || replacement == null) {
+            return null;
+        }
+        return new VerifiedRecord(
+                old.local(),
+                old.receipt(),
+                old.downstreamOffers(),
+                old.commitReceipts(),
+                List.of(getReleaseTimeS(waiting)),
+                List.of(replacement.getCreditMicros()),
+                old.releaseReceipts());
+    }
+
+    /** Upstream lacks this domain's commit receipt, so its record has the proof that its {@code HOLD} had. */
+    private Replacement.@Nullable Builder findReplacement(
+            VerifiedRecord record, Function<ByteString, @Nullable Segment> findSegment) {
+        CommitReceipt receipt = record.receipt();
+        if (!receipt.getReplacedAttempt().isEmpty()) {
+            return Replacement.newBuilder().setCreditMicros(receipt.getReplacedCreditMicros());
+        }
+        Segment old = ReplacementProofs.findReplacedSegment(record.local(), findSegment, signer);
+        return old == null
+                ? null
+                : Billing.computeReplacement(
+                        old.getHold(),
+                        record.local().createAllocation().build(),
+                        receipt.getOffer(),
+                        getReleaseTimeS(record));
+    }
+
+    private static long getReleaseTimeS(VerifiedRecord replacement) {
+        return replacement.local().attempt().getArrivalMs() / 1000;
+    }
+
+    private static ByteString getReplacedAttempt(VerifiedRecord record) {
+        return record.receipt().getReplacedAttempt().isEmpty()
+                ? record.local().context().getReplacedAttempt()
+                : record.receipt().getReplacedAttempt();
+    }
+}
