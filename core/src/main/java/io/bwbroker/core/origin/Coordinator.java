@@ -152,9 +152,10 @@ public final class Coordinator implements OriginListener {
 
     /** Returns whether the reservation is {@code RELEASING}, but a state that a rollback has lost may have shown it as released. */
     boolean mayBeReleased(ByteString reservationKey) {
-        return context.getNowMs() < uncertainReleasesUntilMs
-                && context.state().findOpenReservation(reservationKey) instanceof Reservation open
-                && open.getPhase() == Reservation.Phase.RELEASING;
+        Reservation open = scheduler.getMonotonicMs() < uncertainReleasesUntilMs
+                ? state.findOpenReservation(reservationKey)
+                : null;
+        return open != null && open.getPhase() == Reservation.Phase.RELEASING;
     }
 
     Relations getRelations() {
@@ -336,7 +337,7 @@ public final class Coordinator implements OriginListener {
                 continue;
             }
             if (reservation.getPhase() == Reservation.Phase.RELEASING) {
-                uncertainReleasesUntilMs = context.getNowMs() + UNCERTAIN_RELEASE_TIMEOUT_MS;
+                uncertainReleasesUntilMs = scheduler.getMonotonicMs() + UNCERTAIN_RELEASE_TIMEOUT_MS;
             }
             LocalAttempt inherited = attemptsByReservation.get(key);
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {

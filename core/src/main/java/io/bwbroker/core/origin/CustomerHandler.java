@@ -51,7 +51,9 @@ public final class CustomerHandler {
         ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         call.onTimeout(() -> answerPending(key, call));
-        if (RequestSyntax.findReferencedId(normalized) == null && reader.isResident(key)) {
+        if (RequestSyntax.findReferencedId(normalized) == null
+                && reader.isResident(key)
+                && !coordinator.mayBeReleased(key)) {
             // The hottest call, so it allocates no continuations.
             startOrJoin(key, customer, requestId, normalized, call);
         } else {

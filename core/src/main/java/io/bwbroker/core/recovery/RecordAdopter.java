@@ -29,7 +29,8 @@ record RecordAdopter(
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         Participant participant,
-        ReservationRebuilder reservations, RecoveredReplacements replacements) {
+        ReservationRebuilder reservations,
+        RecoveredReplacements replacements) {
     /**
      * Returns whether {@code record} shows a signal that follows a committed record of this domain, which is gone. A vote
      * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
@@ -68,9 +69,10 @@ record RecordAdopter(
         if (obstacle == null && existing == null) {
             obstacle = addCommit(adoption, record);
             // Later reservations may have taken the room of one that was replaced.
-            if (obstacle != null
-                    && adoption.hasHold()
-                    && replacements.findRelease(record, adoption.getHold()) instanceof VerifiedRecord released) {
+            VerifiedRecord released = obstacle != null && adoption.hasHold()
+                    ? replacements.findRelease(record, adoption.getHold())
+                    : null;
+            if (released != null) {
                 return adoptRecord(released, awaitsPrimary);
             }
         }

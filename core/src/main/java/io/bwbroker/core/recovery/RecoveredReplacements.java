@@ -5,7 +5,9 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReplacementProofs;
-import io.bwbroker.core.state.LeaderContext;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Replacement;
@@ -21,22 +23,24 @@ import org.jspecify.annotations.Nullable;
  * allocation itself, and so may have no receipt for this domain's release.
  */
 final class RecoveredReplacements {
-    private final LeaderContext context;
+    private final DomainState state;
+    private final LeaderLog log;
     private final OfferSigner signer;
     /** The replacements that wait for the old segment, by its attempt. */
     private final Map<ByteString, VerifiedRecord> waitingRecords = new HashMap<>();
 
-    RecoveredReplacements(LeaderContext context) {
-        this.context = context;
-        this.signer = new OfferSigner(context.state().getHeader());
+    RecoveredReplacements(DomainState state, LeaderLog log) {
+        this.state = state;
+        this.log = log;
+        this.signer = new OfferSigner(state.getHeader());
     }
 
     /** Returns true, and remembers {@code record}, if it replaces an attempt through this domain that is not recovered. */
     boolean awaitReplacedSegment(VerifiedRecord record) {
-        ByteString attempt = getReplacedAttempt(record);
+        ByteString attempt = getAttemptContext(record).getReplacedAttempt();
         if (attempt.isEmpty()
-                || LocalAttempt.parse(attempt, context.domainId()) == null
-                || context.log().findSegment(attempt) != null) {
+                || LocalAttempt.parse(attempt, state.getDomainId()) == null
+                || log.findSegment(attempt) != null) {
             waitingRecords.remove(attempt);
             return false;
         }
@@ -46,10 +50,9 @@ final class RecoveredReplacements {
 
     /** Returns {@code hold} with what it replaces, if {@code record} proves that. */
     Hold addReplacement(Hold.Builder hold, VerifiedRecord record) {
-        Replacement.Builder replacement = findReplacement(record, context.log()::findSegment);
+        Replacement.Builder replacement = findReplacement(record, log::findSegment);
         if (replacement != null) {
-            hold.setReplacement(replacement)
-                    .setContext(record.local().context().toBuilder().setReplacedAttempt(getReplacedAttempt(record)));
+            hold.setReplacement(replacement).setContext(getAttemptContext(record));
         }
         return hold.build();
     }
@@ -66,13 +69,20 @@ final class RecoveredReplacements {
         if (waiting == null || replacement == null) {
             return null;
         }
+        Segment credited = Billing.addDisruptionCredits(
+                segment.toBuilder()
+                        .addExtraCreditsMicros(replacement.getCreditMicros())
+                        .addAllDisruptions(getAttemptContext(waiting).getDisruptionsList())
+                        .build(),
+                List.of(hold.getOffer()),
+                getReleaseTimeS(waiting));
         return new VerifiedRecord(
                 old.local(),
                 old.receipt(),
                 old.downstreamOffers(),
                 old.commitReceipts(),
                 List.of(getReleaseTimeS(waiting)),
-                List.of(replacement.getCreditMicros()),
+                credited.getExtraCreditsMicrosList(),
                 old.releaseReceipts());
     }
 
@@ -80,7 +90,7 @@ final class RecoveredReplacements {
     private Replacement.@Nullable Builder findReplacement(
             VerifiedRecord record, Function<ByteString, @Nullable Segment> findSegment) {
         CommitReceipt receipt = record.receipt();
-        if (!receipt.getReplacedAttempt().isEmpty()) {
+        if (receipt.hasContext()) {
             return Replacement.newBuilder().setCreditMicros(receipt.getReplacedCreditMicros());
         }
         Segment old = ReplacementProofs.findReplacedSegment(record.local(), findSegment, signer);
@@ -97,9 +107,9 @@ final class RecoveredReplacements {
         return replacement.local().attempt().getArrivalMs() / 1000;
     }
 
-    private static ByteString getReplacedAttempt(VerifiedRecord record) {
-        return record.receipt().getReplacedAttempt().isEmpty()
-                ? record.local().context().getReplacedAttempt()
-                : record.receipt().getReplacedAttempt();
+    private static AttemptContext getAttemptContext(VerifiedRecord record) {
+        return record.receipt().hasContext()
+                ? record.receipt().getContext()
+                : record.local().context();
     }
 }

@@ -87,7 +87,13 @@ public final class RollbackGuard implements SignalFilter {
         channel = new BorderChannel(environment);
         records = new BorderRecords(state.getDomainId(), state.getHeader());
         adopter = new RecordAdopter(
-                state, log, clockGuard, environment, participant, new ReservationRebuilder(coordinator), new RecoveredReplacements(state, log));
+                state,
+                log,
+                clockGuard,
+                environment,
+                participant,
+                new ReservationRebuilder(coordinator),
+                new RecoveredReplacements(state, log));
         witnessWait = new WitnessWait(scheduler, environment);
         recovery = new DomainRecovery(
                 state, log, scheduler, environment, channel, records, adopter, this::onRecoveryProgress);

@@ -119,7 +119,9 @@ record CommitHandler(
         }
         CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(participation.hold.getOffer());
         if (participation.hold.hasReplacement()) {
-            receipt.setReplacedAttempt(participation.hold.getContext().getReplacedAttempt())
+            receipt.setContext(participation.hold.getContext().toBuilder()
+                            .clearReplacementProofs()
+                            .clearSiblings())
                     .setReplacedCreditMicros(participation.hold.getReplacement().getCreditMicros());
         }
         if (record.hasReservation()) {

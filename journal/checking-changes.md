@@ -1,0 +1,39 @@
+# Checking replacements, groups and leader faults from outside
+
+## Replacements and groups
+
+They had run only in the simulation, and never across a restore. `acceptance/test_changes.py` found three faults.
+
+| Fault | Cause | Decision |
+| --- | --- | --- |
+| A restored origin showed replaced reservations as booked: 16 Gbps on a 12 Gbps link. Others lacked `replaced_by` or a fee's credit. | A neighbour on both paths frees the old allocation at `COMMIT`, and then drops the receipts of the `RELEASE`. | Derive the release from the replacement's commit. |
+| With a 50% tier, a change of labels made a later release cost 12.00 instead of 8.00. | The tier applied to what was left after the carried share. | The offer states both, and the domain keeps the larger. |
+| A group that moves two consecutive 8 Gbps feeds by 30 minutes on a 12 Gbps link is refused. So is 8 + 4 to 4 + 8. | A member counts only its own old reservation as free. | Left. Members commit one by one, on routes of their own, so a domain would need an atomic commit of the group. |
+
+Storing the late receipts was the other option for the first. It would not help a domain that has lost the commit before the
+`RELEASE` was sent. `RandomRollbackTest` now sends replacements, and each step left fewer of its seeds failing:
+
+| Step | Failing seeds |
+| --- | --- |
+| The commit receipt names the replaced attempt and its credit | 4 of 1,000 |
+| Upstream's record carries the proof of its `HOLD`, and deferred records are retried before customers' calls pass | 3 of 4,000 |
+| A new leader delays answers about a `releasing` reservation for up to 1 s | 1 of 12,000 |
+| An old reservation that no longer fits is adopted as released if its replacement waits for it | 0 of 20,000 |
+
+A wrong guess: deferring a replacement until the old reservation was confirmed again let a customer's `DELETE` overtake it.
+
+## Separate machines
+
+Three domains of three nodes on seven 2-core machines, with the transit domain on three of its own. The load was an open
+loop of 100 to 300 setups/s from two customers, to random nodes, with a p99 of 30 to 70 ms without faults. No record broke a promise.
+
+| Fault | Result |
+| --- | --- |
+| Leader cut from its neighbours, for 40 s and 15 s | One handover, none refused. The slowest request took 2.3 s and 1.6 s. |
+| Leader's disk at 20 IOPS | One handover. Calls to the other nodes were normal within 3 s. Calls to the slow node took up to 0.3 to 1.2 s for as long as the fault lasted. |
+| Leader loses 5% of its packets | One handover. Calls to the other nodes were normal after 5 s, apart from single retransmissions. Calls to that node took up to 0.25 s. |
+| Either fault on all three nodes; a neighbour down | No election |
+| Power loss of two, of three with two restarted, and of all nine | A leader 7 to 12 s later, the restart included |
+| An old copy of a follower, while the leader is paused | No leader until the paused one returned |
+| Restore under load | 1,802 records recovered. `audit` reports the capacity refusals whose decisions were lost. |
+| Clocks 6 days ahead for 68 s; origins 6 hours behind | Refused with `clock_skew`, and a capacity cut got 409. Normal at once with the right time. |
