@@ -45,7 +45,11 @@ final class DisruptionChecker {
                         && outage.getStartS() < allocation.getEndS()) {
                     String id = allocation.getReservationId();
                     verify(
-                            model.getDomain(id.split("/")[0]).findReservation(id).getDisruptionsList().stream()
+                            model
+                                    .getDomain(id.substring(0, id.indexOf('/')))
+                                    .findReservation(id)
+                                    .getDisruptionsList()
+                                    .stream()
                                     .anyMatch(known -> known.getSerial() == outage.getSerial()),
                             "the origin of %s does not know of %s",
                             id,

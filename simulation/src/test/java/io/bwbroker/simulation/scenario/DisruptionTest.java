@@ -12,7 +12,6 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
-import io.bwbroker.proto.Event.Type;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Outage;
@@ -64,7 +63,8 @@ class DisruptionTest {
         assertThat(List.of(rerouted.getStartS(), rerouted.getEndS()))
                 .containsExactly(get("old").getReleasedAtS(), old.getEndS());
         assertThat(sumCredits("old") - rerouted.getTotalMicros()).isBetween(0L, 3L);
-        assertThat(listEventTypes()).containsExactly(Type.CONFIRMED, Type.IMPAIRED, Type.REPLACED, Type.CONFIRMED);
+        assertThat(listEventTypes())
+                .containsExactly(Event.Type.CONFIRMED, Event.Type.IMPAIRED, Event.Type.REPLACED, Event.Type.CONFIRMED);
         finish(Phase.RELEASED);
     }
 
@@ -77,7 +77,7 @@ class DisruptionTest {
         putOutage("d0", "direct", 0, 7_200);
         scenario.runForMs(1_000);
 
-        assertThat(listEventTypes()).endsWith(generous ? Type.CONFIRMED : Type.REFUSED);
+        assertThat(listEventTypes()).endsWith(generous ? Event.Type.CONFIRMED : Event.Type.REFUSED);
         finish(generous ? Phase.RELEASED : Phase.CONFIRMED);
     }
 
@@ -90,7 +90,7 @@ class DisruptionTest {
         putOutage("d0", "direct", 0, 7_200);
         scenario.runForMs(1_000);
 
-        assertThat(listEventTypes()).endsWith(Type.IMPAIRED, Type.REFUSED);
+        assertThat(listEventTypes()).endsWith(Event.Type.IMPAIRED, Event.Type.REFUSED);
         finish(Phase.CONFIRMED);
     }
 
@@ -130,7 +130,7 @@ class DisruptionTest {
         assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedList()).isEmpty();
 
         finish(Phase.CONFIRMED);
-        assertThat(listEventTypes()).contains(Type.IMPAIRED);
+        assertThat(listEventTypes()).contains(Event.Type.IMPAIRED);
         assertThat(scenario.reserve("late", 1).getValue().getRefusal().getLink())
                 .isEqualTo("l1");
     }
@@ -147,7 +147,7 @@ class DisruptionTest {
         assertThat(get("old").getDisruptionsList())
                 .extracting(Disruption::getDomain, Disruption::getReason)
                 .containsExactly(tuple(domainId, "unpaid"));
-        assertThat(listEventTypes()).containsExactly(Type.CONFIRMED, Type.TERMINATED);
+        assertThat(listEventTypes()).containsExactly(Event.Type.CONFIRMED, Event.Type.TERMINATED);
         assertThat(terminate(domainId).getValue().getComplete()).isTrue();
         finish(Phase.RELEASED);
     }
@@ -238,7 +238,9 @@ class DisruptionTest {
         assertThat(own.isAnswered()).isFalse();
 
         scenario.release("old");
-        assertThat(own.getValue()).extracting(Event::getSeq, Event::getType).containsExactly(tuple(2L, Type.RELEASED));
+        assertThat(own.getValue())
+                .extracting(Event::getSeq, Event::getType)
+                .containsExactly(tuple(2L, Event.Type.RELEASED));
         scenario.runForMs(2_000);
         assertThat(other.getValue()).isEmpty();
         assertThat(this.<List<Event>>call("d1", (broker, callback) -> broker.listEvents("", 0, 0, callback))
@@ -247,7 +249,7 @@ class DisruptionTest {
                         Event::getType,
                         event -> event.getAllocation().getIngress(),
                         event -> event.getAllocation().getEgress())
-                .containsExactly(tuple(Type.ALLOCATED, "l0", "l1"), tuple(Type.FREED, "l0", "l1"));
+                .containsExactly(tuple(Event.Type.ALLOCATED, "l0", "l1"), tuple(Event.Type.FREED, "l0", "l1"));
     }
 
     private void keepEverything() {
@@ -317,7 +319,7 @@ class DisruptionTest {
                 .sum();
     }
 
-    private List<Type> listEventTypes() {
+    private List<Event.Type> listEventTypes() {
         return scenario.getModel("d0").listEvents().stream()
                 .filter(event -> !event.hasAllocation())
                 .map(Event::getType)

@@ -41,6 +41,7 @@ class RevisionIT {
               - {id: studio, domain: t, capacity_mbps: 1000000}
             """.replace("PRICING", "{setup_fee_micros: 1000000, micros_per_gbps_hour: 1000000}");
 
+    @SuppressWarnings("TimeInStaticInitializer") // All tests of the class must agree on the date.
     private static final Instant TODAY = Instant.now().truncatedTo(DAYS);
 
     private static TestCluster cluster;
