@@ -61,8 +61,10 @@ Cells are p50 / p99 in ms, one line for each run. The code under the rule differ
 | | | | |
 | **200 times the wait beyond 0.45 ms, over 64 entries** (`601ddd6`) | 20 / 37 | 65 / 100 | 125 / 216 |
 | | 19 / 33 | 66 / 102 | 97 / 184 |
+| | 23 / 45 | 60 / 98 | 197 / 447 |
 | None | 23 / 46 | 62 / 137 | 394 / 1,423 |
 | | 22 / 42 | 50 / 111 | 276 / 872 |
+| | 25 / 60 | 69 / 125 | 331 / 1,994 |
 
 We first removed the pause without a replacement (`39c8303`), expecting slow rounds to batch enough by themselves. They do not. The first threshold then engaged at the kickoff's rate. The
 constants come from this one machine, and separate machines were not measured again. There the old pause's 6 ms should be gone, and the wait behind the one entry in flight remains: a follower
