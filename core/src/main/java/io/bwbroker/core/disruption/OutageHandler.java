@@ -74,7 +74,7 @@ public final class OutageHandler {
         configChanges.append(
                 actor, ConfigChange.newBuilder().setPutOutage(outage).build());
         if (existing != null) {
-            withdraw(actor, existing);
+            appendWithdrawal(actor, existing);
         }
         announce(outage, segments -> call.succeed(createStatus(outage, segments)));
     }
@@ -85,11 +85,11 @@ public final class OutageHandler {
     }
 
     public void withdrawOutage(String actor, String id, PendingCall<Boolean> call) {
-        withdraw(actor, getExisting(id));
+        appendWithdrawal(actor, getExisting(id));
         call.completeAfterBarrier(new Reply.Success<>(true));
     }
 
-    private void withdraw(String actor, Outage outage) {
+    private void appendWithdrawal(String actor, Outage outage) {
         Outage withdrawn = outage.toBuilder()
                 .setWithdrawnAtS(environment.getDomainTimeMs() / 1000)
                 .build();

@@ -237,9 +237,9 @@ final class FetchScheduler {
         if (follower.matchOffset == 0 || follower.matchOffset < follower.logEndAtLastResponse) {
             return 0; // The follower is catching up.
         }
-        boolean hasNews = follower.matchOffset < log.endOffset().offset()
+        boolean hasUnsentState = follower.matchOffset < log.endOffset().offset()
                 || (options.reportHighWatermarkEagerly() && partition.highWatermark() < engine.getHighWatermark());
-        if (!hasNews) {
+        if (!hasUnsentState) {
             return follower.lastResponseMs + heartbeatIntervalMs;
         }
         boolean batchFull = applier.getAppliedBytes() - follower.appliedBytesAtLastResponse >= MAX_LAZY_BATCH_BYTES;

@@ -128,8 +128,8 @@ class FailoverTest {
     @ValueSource(ints = {2, 3, 4, 5})
     void starvationCausesNoElectionAndFailoverIsFastAgainAfterIt(int memberCount) {
         runSeeds(memberCount, fixture -> {
-            Random random = new Random(fixture.scheduler.getNowMs());
-            long startMs = fixture.scheduler.getNowMs();
+            Random random = new Random(fixture.scheduler.getMonotonicMs());
+            long startMs = fixture.scheduler.getMonotonicMs();
             fixture.getRunningMembers().forEach(index -> stallRepeatedly(fixture, index, random, startMs));
             fixture.scheduler.runFor(STARVATION_MS + 10_000);
             assertLeaderStays(fixture);
@@ -142,7 +142,7 @@ class FailoverTest {
     }
 
     private static void stallRepeatedly(GroupFixture fixture, int index, Random random, long startMs) {
-        long elapsedMs = fixture.scheduler.getNowMs() - startMs;
+        long elapsedMs = fixture.scheduler.getMonotonicMs() - startMs;
         if (elapsedMs >= STARVATION_MS) {
             return;
         }
@@ -197,7 +197,7 @@ class FailoverTest {
 
     private static void assertMajorityClockOffset(GroupFixture fixture, long expectedOffsetMs) {
         fixture.scheduler.runFor(1100);
-        long expectedMs = SimulatedGroup.START_TIME_MS + fixture.scheduler.getNowMs() + expectedOffsetMs;
+        long expectedMs = SimulatedGroup.START_TIME_MS + fixture.scheduler.getMonotonicMs() + expectedOffsetMs;
         fixture.getRunningMembers()
                 .forEach(index -> assertThat(fixture.group
                                 .getProcess(index)

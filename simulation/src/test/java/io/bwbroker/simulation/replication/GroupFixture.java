@@ -119,11 +119,11 @@ final class GroupFixture {
     }
 
     private long waitUntil(String description, BooleanSupplier condition, long timeoutMs) {
-        long startMs = scheduler.getNowMs();
+        long startMs = scheduler.getMonotonicMs();
         if (!scheduler.runUntil(condition, timeoutMs)) {
             throw new AssertionError("timeout until " + description + ": " + describeMembers());
         }
-        return scheduler.getNowMs() - startMs;
+        return scheduler.getMonotonicMs() - startMs;
     }
 
     String describeMembers() {

@@ -20,7 +20,7 @@ public final class VirtualTimeScheduler implements Scheduler {
         return nowNanos;
     }
 
-    public long getNowMs() {
+    public long getMonotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos);
     }
 

@@ -125,7 +125,7 @@ final class BookingPlanner {
         List<Reservation> live = existing.streamLive(feedId).toList();
         live.forEach(reservation -> claimedRoots.add(findRoot(reservation)));
         if (live.stream().anyMatch(reservation -> !reservation.isConfirmed())) {
-            return settle(BookingResult.of(row, feedId, Outcome.UNKNOWN, "an earlier request is still pending"));
+            return recordResult(BookingResult.of(row, feedId, Outcome.UNKNOWN, "an earlier request is still pending"));
         }
         Reservation current = live.stream()
                 .filter(reservation -> reservation.getOrigin().equals(origin))
@@ -139,7 +139,7 @@ final class BookingPlanner {
                 || (live.isEmpty() && !row.end().isAfter(now))) {
             Optional<BookingResult> result = new RowComparison(row, origin, existing).findResult(feedId);
             if (result.isPresent()) {
-                return settle(result.get());
+                return recordResult(result.get());
             }
         }
         List<Reservation> superseded =
@@ -159,10 +159,11 @@ final class BookingPlanner {
                 ? "belongs to the schedule " + owner + "; sync that one, or give the row a new request_id"
                 : !isUnfinished(current) ? "has ended and cannot change; give the row a new request_id" : null;
         if (sameValues && (obstacle != null || getSheetLabels(current.labels()).equals(getSheetLabels(row.labels())))) {
-            return settle(BookingResult.of(row, feedId, current));
+            return recordResult(BookingResult.of(row, feedId, current));
         }
         if (obstacle != null) {
-            return settle(BookingResult.of(row, feedId, Outcome.CHANGED, current.reservationId() + " " + obstacle));
+            return recordResult(
+                    BookingResult.of(row, feedId, Outcome.CHANGED, current.reservationId() + " " + obstacle));
         }
         List<Step> steps = new ArrayList<>(List.of(new Step(row, feedId, current, List.of(), primaryId)));
         Duration shift = Duration.between(current.end(), row.end());
@@ -217,7 +218,7 @@ final class BookingPlanner {
                                 .formatted(backup.requestId(), primary.requestId()))));
     }
 
-    private List<Step> settle(BookingResult result) {
+    private List<Step> recordResult(BookingResult result) {
         settledResults.add(result);
         return List.of();
     }
