@@ -24,6 +24,8 @@ import javax.net.ssl.SSLSocket;
 final class Http2Socket implements AutoCloseable {
     /** What {@link #readStatus} returns for a stream that the server has reset. */
     static final int RESET = -1;
+    /** Makes {@link #readStatus} return the status of the next response. */
+    static final int ANY_STREAM = -1;
 
     private final SSLSocket socket;
     private final DataInputStream input;
@@ -101,7 +103,7 @@ final class Http2Socket implements AutoCloseable {
             }
             if (type == Http2FrameTypes.HEADERS) {
                 Http2Headers headers = decoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(payload));
-                if (streamId == expectedStreamId) {
+                if (streamId == expectedStreamId || expectedStreamId == ANY_STREAM) {
                     return Integer.parseInt(headers.status().toString());
                 }
             }

@@ -13,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,6 +84,23 @@ class Http2Test extends ThreadingFixture {
         }
         domain.logStalled = false;
         waitUntil(() -> client.get("/v1/reservations/shed").getStatus() == 404);
+    }
+
+    @Test
+    void answersBacklogAfterStateThreadStalls() throws Exception {
+        startDomain(1);
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r", CUSTOMER_TOKEN, "")))
+                    .isEqualTo(404);
+            domain.blockStateThread().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+            int requestCount = 1_500;
+            for (int index = 0; index < requestCount; index++) {
+                socket.writeRequest("GET", "/v1/reservations/r", CUSTOMER_TOKEN, "");
+            }
+            for (int index = 0; index < requestCount; index++) {
+                assertThat(socket.readStatus(Http2Socket.ANY_STREAM)).isEqualTo(404);
+            }
+        }
     }
 
     @Test
