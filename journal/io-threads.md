@@ -39,7 +39,8 @@ No request was refused. Whichever machine won the election led, and the same bui
 | `92ab653`, alternating with the last two rows | 26,700; 27,900; 27,100 | 26,000; 28,500; 25,800 |
 
 Moving the sockets alone gained 10 to 18%. The final build is 1.4 times the release. Its median of 39,000/s **misses 40,000/s**, and the
-goal of 100,000/s by far.
+goal of 100,000/s by far. With 2,100 open requests it reached 30,900/s, and with 8,100 it reached 36,400 and 40,700. A separate run of 600,000
+setups was audited, with one generator's history, and was clean.
 
 The state thread is still the limit, 80 to 88% busy at about 21 µs per setup; the peers' I/O thread uses 30% of a core and the store's writer 50%.
 Its largest parts are the lookup of a participation (9%), serializing the entry (9%), the calendars (13%), collecting rows (5%) and

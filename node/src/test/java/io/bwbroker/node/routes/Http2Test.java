@@ -33,10 +33,17 @@ class Http2Test extends ThreadingFixture {
             for (int streamId : streamIds) {
                 socket.writeCancel(streamId);
             }
-            socket.flush();
-            waitUntil(() -> domain.getOpenReservationCount(0) == setupCount);
+            // The leader handles this request after the others, most of which wait in the origin's queue.
+            assertThat(socket.readStatus(socket.writeRequest("PUT", "/v1/reservations/last", CUSTOMER_TOKEN, "[]")))
+                    .isEqualTo(400);
             domain.logStalled = false;
-            waitUntil(() -> domain.getOpenReservationCount(0) == 0);
+            waitUntil(() -> domain.call(() -> domain.nodes
+                            .getFirst()
+                            .broker
+                            .getLocalView()
+                            .getCounts()
+                            .getChargeCount())
+                    == setupCount);
             assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/reservations/r0", CUSTOMER_TOKEN, "")))
                     .isEqualTo(200);
         }
