@@ -29,15 +29,16 @@ public final class NodeJvm {
             // The default makes every node stop for a full collection during its first burst.
             "-XX:MetaspaceSize=128m",
             "-XX:+ExitOnOutOfMemoryError",
+            "-Dio.netty.leakDetection.level=disabled",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
 
     /** For many nodes on one machine, where every compiler and collector thread is paid for by all of them. */
     private static final List<String> SHARED_MACHINE_FLAGS = List.of(
             "-XX:+UseSerialGC",
+            // C2 saves 15 to 35% of a state thread, but compiles for 3 s or more per node (journal/optimized-code.md).
             "-XX:TieredStopAtLevel=1",
             "-XX:ActiveProcessorCount=2",
-            "-Dio.netty.leakDetection.level=disabled",
             // A method that the training compiled is compiled after 16 calls. Others wait for the default of 200.
             "-XX:Tier0InvokeNotifyFreqLog=4",
             "-XX:Tier0BackedgeNotifyFreqLog=7",
