@@ -15,9 +15,9 @@ final class CongestionWindow {
     /** A longer round trip is queueing or a cold start rather than distance. */
     private static final long MAX_BASE_ROUND_TRIP_MS = 250;
     /** A base round trip rises by 1 ms in this time of use, so that it follows a route that has become slower. */
-    private static final long BASE_DRIFT_PERIOD_MS = 200;
+    private static final long BASE_DRIFT_PERIOD_MS = 300;
     /** The period at which all origins, by their clocks, let the queues in the domains drain. */
-    private static final long DRAIN_PERIOD_MS = 2000;
+    private static final long DRAIN_PERIOD_MS = 4000;
 
     private static final int MAX_ROUTE_COUNT = 256;
 
