@@ -188,6 +188,8 @@ public final class CustomerHandler {
 
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */
     private void awaitOutcome(ByteString key, PendingCall<Reservation> call) {
+        // A client that times out may have queued the same request many times.
+        call.releasePermit();
         Reservation reservation = getExisting(key);
         log.getOpenEntry().runWhenDurable(() -> {
             if (!isPending(reservation)) {

@@ -254,7 +254,10 @@ abstract class Negotiation extends Operation {
     /** Reports that the current route has answered a signal that was sent at these two times. */
     final void recordRoundTrip(long firstSendMs, long lastSendMs) {
         long nowMs = coordinator.getMonotonicMs();
-        permit.recordRoundTrip(route, nowMs - firstSendMs);
+        // A prompt answer to a repeated signal means that the first was lost, which says nothing about load.
+        if (firstSendMs == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
+            permit.recordRoundTrip(route, nowMs - firstSendMs);
+        }
         // Counting from the first send would lengthen the interval with every lost signal.
         coordinator.recordRoundTrip(nowMs - lastSendMs);
     }

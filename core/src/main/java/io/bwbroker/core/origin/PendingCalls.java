@@ -35,9 +35,7 @@ public final class PendingCalls {
                 open = false;
                 openCalls.remove(this);
                 leaveQueue();
-                if (permit != null) {
-                    permit.release();
-                }
+                releasePermit();
                 callback.accept(reply);
             }
         }
@@ -94,6 +92,12 @@ public final class PendingCalls {
             RequestQueue.Permit taken = permit;
             permit = null;
             return taken == null || taken.isReleased() ? null : taken;
+        }
+
+        void releasePermit() {
+            if (permit != null) {
+                permit.release();
+            }
         }
 
         private void leaveQueue() {

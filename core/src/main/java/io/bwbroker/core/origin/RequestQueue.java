@@ -47,6 +47,10 @@ final class RequestQueue {
             window.recordRoundTrip(route, roundTripMs, activeCount, scheduler.getMonotonicMs());
         }
 
+        long getTargetMs() {
+            return window.getTargetMs();
+        }
+
         void recordOverload() {
             window.recordOverload(activeCount);
         }
