@@ -1,5 +1,6 @@
 """Checks a record against the promises about replacements, groups and labels, which add to those of promises.py."""
 
+import json
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -9,6 +10,7 @@ from acceptance.times import parse_time
 from acceptance.topology import Json
 
 INHERITED_FIELDS = ("source", "destination", "mbps", "labels")
+BOOK_LABEL = "book.schedule"
 
 
 def compute_duration_s(reservation: Json) -> int:
@@ -52,14 +54,21 @@ def check_inheritance(record: Record) -> Iterator[str]:
     """A document has the labels of its request, and a replacement has the omitted fields of the old reservation."""
     for call in record.calls:
         document = call.response
-        if call.method != "PUT" or not document or "outcome" not in document or "extends" in call.request:
+        if call.method != "PUT" or not document or "outcome" not in document:
+            continue
+        request = json.loads(call.request) if isinstance(call.request, str) else call.request
+        if "extends" in request:
             continue
         old = record.reservations.get(get_related_id(document, "replaces") or "", {})
+        inherited = old
+        if not old and BOOK_LABEL in document.get("labels", {}):
+            # The call repeats a request of `bwbroker book`, and a retry without labels inherits them.
+            inherited = {"labels": record.reservations[call.reservation_id].get("labels")}
         for name in INHERITED_FIELDS:
-            if document.get(name) != call.request.get(name, old.get(name)):
+            if document.get(name) != request.get(name, inherited.get(name)):
                 yield f"{name} is neither requested nor inherited: {call}"
-        if old.get("start", "") > document["created_at"] and not call.request.keys() & {"duration_s", "end"}:
-            expected = (call.request.get("start", old["start"]), compute_duration_s(old))
+        if old.get("start", "") > document["created_at"] and not request.keys() & {"duration_s", "end"}:
+            expected = (request.get("start", old["start"]), compute_duration_s(old))
             if (document["start"], compute_duration_s(document)) != expected:
                 yield f"the start and the duration differ from expected={expected}: {call}"
 

@@ -9,9 +9,10 @@ from contextlib import closing
 from pathlib import Path
 from signal import SIGKILL
 
+from acceptance import firewall
 from acceptance.case import ClusterTestCase
 from acceptance.cluster import LAUNCHER, Cluster, run_command, signal_nodes, start_processes
-from acceptance.times import format_time
+from acceptance.times import format_time, wait_until
 from acceptance.topologies import PAIR
 from acceptance.topology import CUSTOMERS
 
@@ -118,6 +119,7 @@ class IndependentClusterTest(unittest.TestCase):
     def setUp(self):
         self.cluster = self.enterContext(closing(Cluster(PAIR)))
 
+    @unittest.skipUnless(firewall.IS_AVAILABLE, firewall.SKIP_REASON)
     def test_audit_and_reconcile_detect_a_lost_charge(self):
         def assert_exit_codes(expected_code):
             for command in ("audit", "reconcile"):
@@ -133,13 +135,16 @@ class IndependentClusterTest(unittest.TestCase):
         body = {"source": "site-a", "destination": "site-b", "mbps": 1000, "duration_s": 3600}
         self.assertEqual(self.cluster.domains["a"].call_until_final("PUT", "lost", body).status, 201)
         assert_exit_codes(0)
-        # Rolling back every node of a domain is outside the guarantees, so it plants a real violation.
+        # A rolled-back domain lacks the charge until it can reach the neighbour that has the evidence.
         signal_nodes(nodes, SIGKILL)
         for node, backup in zip(nodes, backups):
             node.replace_data(backup)
-        start_processes(nodes)
-        self.cluster.start_nodes()
-        assert_exit_codes(1)
+        with firewall.partition_nodes(self.cluster, self.cluster.list_nodes("a"), nodes, one_way=False):
+            start_processes(nodes)
+            self.cluster.start_nodes()
+            assert_exit_codes(1)
+        wait_until("domain=b has recovered the charge", lambda: self.cluster.run_command("audit").returncode == 0)
+        assert_exit_codes(0)
 
     def test_small_preset(self):
         result = self.cluster.run_up_command(preset="small")
