@@ -9,10 +9,9 @@ from contextlib import closing
 from pathlib import Path
 from signal import SIGKILL
 
-from acceptance import firewall
 from acceptance.case import ClusterTestCase
 from acceptance.cluster import LAUNCHER, Cluster, run_command, signal_nodes, start_processes
-from acceptance.times import format_time, wait_until
+from acceptance.times import format_time
 from acceptance.topologies import PAIR
 from acceptance.topology import CUSTOMERS
 
@@ -119,7 +118,6 @@ class IndependentClusterTest(unittest.TestCase):
     def setUp(self):
         self.cluster = self.enterContext(closing(Cluster(PAIR)))
 
-    @unittest.skipUnless(firewall.IS_AVAILABLE, firewall.SKIP_REASON)
     def test_audit_and_reconcile_detect_a_lost_charge(self):
         def assert_exit_codes(expected_code):
             for command in ("audit", "reconcile"):
@@ -127,24 +125,21 @@ class IndependentClusterTest(unittest.TestCase):
                 self.assertEqual(result.returncode, expected_code, result.stdout)
                 self.assertEqual("a/jelvane/lost" in result.stdout, expected_code == 1, result.stdout)
 
+        options = ("--topology", self.cluster.topology_file, "--base-port", self.cluster.ports.start)
+        self.assertEqual(self.cluster.run_command("cluster", "init", *options).returncode, 0)
+        initial_directory = shutil.copytree(self.cluster.directory, self.cluster.work_directory / "initial")
         self.cluster.start_nodes()
         nodes = self.cluster.list_nodes("b")
-        self.assertEqual(self.cluster.run_command("cluster", "down").returncode, 0)
-        backups = [shutil.copytree(node.data_directory, self.cluster.work_directory / node.id) for node in nodes]
-        self.cluster.start_nodes()
         body = {"source": "site-a", "destination": "site-b", "mbps": 1000, "duration_s": 3600}
         self.assertEqual(self.cluster.domains["a"].call_until_final("PUT", "lost", body).status, 201)
         assert_exit_codes(0)
-        # A rolled-back domain lacks the charge until it can reach the neighbour that has the evidence.
+        # The initial state lacks the domain's MAC key, so the domain cannot recover the charge from its neighbour.
         signal_nodes(nodes, SIGKILL)
-        for node, backup in zip(nodes, backups):
-            node.replace_data(backup)
-        with firewall.partition_nodes(self.cluster, self.cluster.list_nodes("a"), nodes, one_way=False):
-            start_processes(nodes)
-            self.cluster.start_nodes()
-            assert_exit_codes(1)
-        wait_until("domain=b has recovered the charge", lambda: self.cluster.run_command("audit").returncode == 0)
-        assert_exit_codes(0)
+        for node in nodes:
+            node.replace_data(initial_directory / node.data_directory.relative_to(self.cluster.directory))
+        start_processes(nodes)
+        self.cluster.start_nodes()
+        assert_exit_codes(1)
 
     def test_small_preset(self):
         result = self.cluster.run_up_command(preset="small")
