@@ -228,6 +228,11 @@ class ConsoleAccuracyIT {
                         && feed.end().equals(original.end()));
         browser.typeText("#search", "match:cup");
         browser.awaitCount("#list tr", 3);
+
+        // The two feeds fill their access link, and another test counts the full links.
+        listReservations("changed").stream()
+                .filter(Reservation::isBooked)
+                .forEach(feed -> origin.release(feed.requestId()));
     }
 
     @Test
