@@ -8,7 +8,9 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Event;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Answers the long polls of the event feeds. */
@@ -18,8 +20,8 @@ final class EventFeeds {
     /** Within the timeout of a call. */
     private static final long MAX_WAIT_MS = 3000;
 
-    /** A poll that an event ends collects its successors for this long, which bounds the rate of a follower's polls. */
-    private static final long BATCHING_DELAY_MS = 50;
+    /** The long polls of one feed are answered this far apart unless a full answer is ready, which bounds a follower's cost. */
+    private static final long MIN_ANSWER_INTERVAL_MS = 250;
 
     private record Poll(long afterSeq, PendingCall<List<Event>> call) {}
 
@@ -27,6 +29,7 @@ final class EventFeeds {
     private final StoreReader reader;
     private final Scheduler scheduler;
     private final SetMultimap<String, Poll> pollsByFeed = LinkedHashMultimap.create();
+    private final Map<String, Long> answerTimesMsByFeed = new HashMap<>();
 
     EventFeeds(DomainState state, StoreReader reader, Scheduler scheduler) {
         this.state = state;
@@ -38,8 +41,11 @@ final class EventFeeds {
     void listEvents(String feed, long afterSeq, long waitMs, PendingCall<List<Event>> call) {
         InvalidInputException.checkRange("after", afterSeq, 0, Long.MAX_VALUE - 1);
         Poll poll = new Poll(afterSeq, call);
-        if (waitMs <= 0 || state.getEvents().getLastSeq(feed, state.getHeader()) > afterSeq) {
+        long unreadCount = state.getEvents().getLastSeq(feed, state.getHeader()) - afterSeq;
+        if (waitMs <= 0 || unreadCount >= MAX_EVENT_COUNT) {
             answer(feed, poll);
+        } else if (unreadCount > 0) {
+            scheduleAnswers(feed, Set.of(poll));
         } else {
             pollsByFeed.put(feed, poll);
             scheduler.schedule(Math.min(waitMs, MAX_WAIT_MS), () -> {
@@ -52,9 +58,15 @@ final class EventFeeds {
 
     private void onEvent(String feed) {
         if (pollsByFeed.containsKey(feed)) {
-            Set<Poll> polls = pollsByFeed.removeAll(feed);
-            scheduler.schedule(BATCHING_DELAY_MS, () -> polls.forEach(poll -> answer(feed, poll)));
+            scheduleAnswers(feed, pollsByFeed.removeAll(feed));
         }
+    }
+
+    private void scheduleAnswers(String feed, Set<Poll> polls) {
+        long nowMs = scheduler.getMonotonicMs();
+        long dueMs = answerTimesMsByFeed.merge(
+                feed, nowMs, (lastMs, _) -> lastMs > nowMs ? lastMs : Math.max(nowMs, lastMs + MIN_ANSWER_INTERVAL_MS));
+        scheduler.schedule(dueMs - nowMs, () -> polls.forEach(poll -> answer(feed, poll)));
     }
 
     private void answer(String feed, Poll poll) {

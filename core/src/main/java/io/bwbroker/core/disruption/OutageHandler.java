@@ -24,7 +24,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Declares and withdraws the outages of this domain's links, and has the origins of the affected reservations told. */
@@ -34,6 +33,64 @@ public final class OutageHandler {
 
     /** The actor of the change that removes a withdrawn outage. */
     private static final String SYSTEM_ACTOR = "bwbroker";
+
+    private static final int FIRST_BATCH_SIZE = 256;
+
+    /** Reads the affected attempts in batches of doubling size, so that the earliest are rerouted while the rest is read. */
+    private final class Announcement {
+        private final Outage outage;
+        private final Disruption disruption;
+        private final Set<ByteString> unansweredAttempts = new HashSet<>();
+        private boolean fullyRead;
+
+        Announcement(Outage outage) {
+            this.outage = outage;
+            this.disruption = Disruption.newBuilder()
+                    .setDomain(state.getDomainId())
+                    .setLink(outage.getLink())
+                    .setSerial(outage.getSerial())
+                    .setStartS(outage.getStartS())
+                    .setEndS(Disruptions.getEndS(outage))
+                    .build();
+        }
+
+        void sendNotices(List<Hold> holds, List<Allocation> unread, int batchSize) {
+            if (!isCurrent(outage)) {
+                return;
+            }
+            holds.forEach(hold -> sendNotice(hold.getAttempt()));
+            fullyRead = unread.isEmpty();
+            if (fullyRead) {
+                checkCompletion();
+                return;
+            }
+            int batchEnd = Math.min(batchSize, unread.size());
+            reader.readHistory(
+                    history -> history.listSegments(
+                            unread.subList(0, batchEnd),
+                            outage.getStartS(),
+                            allocation -> isAffected(allocation, outage)),
+                    segments -> sendNotices(
+                            Lists.transform(segments, Segment::getHold),
+                            unread.subList(batchEnd, unread.size()),
+                            2 * batchSize));
+        }
+
+        private void sendNotice(ByteString attempt) {
+            if (unansweredAttempts.add(attempt)) {
+                notices.addNotice(LocalAttempt.parseStored(attempt, state.getDomainId()), disruption, () -> {}, () -> {
+                    unansweredAttempts.remove(attempt);
+                    checkCompletion();
+                });
+            }
+        }
+
+        private void checkCompletion() {
+            if (fullyRead && unansweredAttempts.isEmpty()) {
+                onAllNoted(outage);
+            }
+        }
+    }
 
     private final DomainState state;
     private final StoreReader reader;
@@ -76,12 +133,12 @@ public final class OutageHandler {
         if (existing != null) {
             appendWithdrawal(actor, existing);
         }
-        announce(outage, segments -> call.succeed(createStatus(outage, segments)));
+        announce(outage, allocations -> call.succeed(createStatus(outage, allocations)));
     }
 
     public void getOutage(String id, PendingCall<OutageStatus> call) {
         Outage outage = getExisting(id);
-        listAffected(outage, segments -> call.succeed(createStatus(outage, segments)));
+        listAffected(outage, allocations -> call.succeed(createStatus(outage, allocations)));
     }
 
     public void withdrawOutage(String actor, String id, PendingCall<Boolean> call) {
@@ -99,43 +156,14 @@ public final class OutageHandler {
     }
 
     /** A hold that is there now may commit later, and no other can be placed. */
-    private void announce(Outage outage, Consumer<List<Segment>> onListed) {
+    private void announce(Outage outage, Consumer<List<Allocation>> onListed) {
         List<Hold> holds = state.getHolds().getHolds().stream()
                 .filter(hold -> isAffected(hold.getAllocation(), outage))
                 .toList();
-        listAffected(outage, segments -> {
-            onListed.accept(segments);
-            if (isCurrent(outage)) {
-                sendNotices(
-                        outage,
-                        Stream.concat(segments.stream().map(Segment::getHold), holds.stream())
-                                .map(Hold::getAttempt)
-                                .distinct()
-                                .toList());
-            }
+        listAffected(outage, allocations -> {
+            onListed.accept(allocations);
+            new Announcement(outage).sendNotices(holds, allocations, FIRST_BATCH_SIZE);
         });
-    }
-
-    private void sendNotices(Outage outage, List<ByteString> attempts) {
-        Disruption disruption = Disruption.newBuilder()
-                .setDomain(state.getDomainId())
-                .setLink(outage.getLink())
-                .setSerial(outage.getSerial())
-                .setStartS(outage.getStartS())
-                .setEndS(Disruptions.getEndS(outage))
-                .build();
-        Set<ByteString> unanswered = new HashSet<>(attempts);
-        for (ByteString attempt : attempts) {
-            notices.addNotice(LocalAttempt.parseStored(attempt, state.getDomainId()), disruption, () -> {}, () -> {
-                unanswered.remove(attempt);
-                if (unanswered.isEmpty()) {
-                    onAllNoted(outage);
-                }
-            });
-        }
-        if (attempts.isEmpty()) {
-            onAllNoted(outage);
-        }
     }
 
     private void onAllNoted(Outage outage) {
@@ -153,9 +181,9 @@ public final class OutageHandler {
         }
     }
 
-    private void listAffected(Outage outage, Consumer<List<Segment>> onResult) {
+    private void listAffected(Outage outage, Consumer<List<Allocation>> onResult) {
         reader.readHistory(
-                history -> history.listSegments(outage.getStartS(), allocation -> isAffected(allocation, outage)),
+                history -> history.listAllocations(outage.getStartS(), allocation -> isAffected(allocation, outage)),
                 onResult);
     }
 
@@ -185,11 +213,10 @@ public final class OutageHandler {
                 && allocation.getLinksList().contains(outage.getLink());
     }
 
-    private static OutageStatus createStatus(Outage outage, List<Segment> segments) {
+    private static OutageStatus createStatus(Outage outage, List<Allocation> allocations) {
         return OutageStatus.newBuilder()
                 .setOutage(outage)
-                .addAllAffected(
-                        Lists.transform(segments, segment -> segment.getHold().getAllocation()))
+                .addAllAffected(allocations)
                 .build();
     }
 }

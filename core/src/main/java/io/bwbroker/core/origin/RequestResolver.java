@@ -17,7 +17,11 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
@@ -102,8 +106,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                     .map(Disruption::getLink)
                     .toList());
             firstRoute = Relations.getRoute(old).domains().getLast().equals(destinationDomain)
-                            && exclusions.allowsRoute(Relations.getRoute(old))
-                    ? Relations.getRoute(old)
+                    ? substituteParallelLinks(Relations.getRoute(old), exclusions.links())
                     : null;
             for (Reservation backup : new Relations(state, log).listBackups(old)) {
                 if (state.findUndecidedChange(Relations.createKey(backup)) == null) {
@@ -119,6 +122,26 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 firstRoute,
                 exclusions,
                 protectable || request.getProtectable());
+    }
+
+    /** Replaces each of {@code excludedLinks} that has a parallel link. The same domains need no search for a price. */
+    private Route substituteParallelLinks(Route route, Set<String> excludedLinks) {
+        Topology topology = state.getConfig().getTopology();
+        List<String> links = new ArrayList<>(route.links());
+        for (int i = 0; i < links.size(); i++) {
+            if (excludedLinks.contains(links.get(i))) {
+                String from = route.domains().get(i);
+                String to = route.domains().get(i + 1);
+                List<String> candidates = Stream.of(from, to)
+                        .flatMap(owner -> topology.listOwnedLinks(owner).stream())
+                        .filter(link -> !excludedLinks.contains(link) && to.equals(topology.findNextDomain(from, link)))
+                        .toList();
+                if (!candidates.isEmpty()) {
+                    links.set(i, candidates.get(environment.getRandom().nextInt(candidates.size())));
+                }
+            }
+        }
+        return new Route(route.domains(), links);
     }
 
     /** Returns the origin's segment of the reservation that {@code reservation} replaces, or null if that is no longer booked. */

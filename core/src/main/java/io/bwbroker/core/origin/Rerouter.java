@@ -31,7 +31,13 @@ import java.util.stream.Stream;
 /** Replaces impaired reservations on other paths, the earliest start first. One that stays is released at its end, for its credit. */
 final class Rerouter {
     private static final String REQUEST_ID_PREFIX = "reroute-";
-    private static final int MAX_RUNNING_COUNT = 256;
+    /** Also under overload, because a feed that is down is more urgent than a new setup. */
+    private static final int MIN_RUNNING_COUNT = 64;
+
+    private static final int MAX_RUNNING_COUNT = 1024;
+    /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
+    private static final String SHARE_ID = "";
+
     private static final long BUSY_RETRY_MS = 100;
     private static final long MIN_RETRY_MS = 1000;
     private static final long MAX_RETRY_MS = 300_000;
@@ -50,6 +56,10 @@ final class Rerouter {
     private final Scheduler.PeriodicCheck startCheck;
     private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
     private final Set<ByteString> runningKeys = new HashSet<>();
+    /** Holds the duration of a whole replacement at a target, so that the backlog waits here and not in the domains. */
+    private final CongestionWindow window = new CongestionWindow(MAX_RUNNING_COUNT);
+    /** Grows by 1 with each replacement, because the origins of one link all start at once and have no measurement yet. */
+    private int slowStartLimit = MIN_RUNNING_COUNT;
 
     Rerouter(
             DomainState state,
@@ -87,9 +97,13 @@ final class Rerouter {
     }
 
     private boolean startTasks() {
+        if (tasks.isEmpty() && runningKeys.isEmpty()) {
+            window.resetSize();
+            slowStartLimit = MIN_RUNNING_COUNT;
+        }
         while (operating.getAsBoolean()
                 && environment.getMajorityTimeMs().isPresent()
-                && runningKeys.size() < MAX_RUNNING_COUNT
+                && runningKeys.size() < Math.clamp((int) window.getSize(), MIN_RUNNING_COUNT, slowStartLimit)
                 && !tasks.isEmpty()) {
             runTask(tasks.remove());
         }
@@ -159,18 +173,28 @@ final class Rerouter {
                 Relations.createKey(reservation),
                 reservation,
                 search,
-                coordinator.getFlowControl().admitRecordedSetups(reservation, 1));
+                coordinator
+                        .getFlowControl()
+                        .admitRecordedSetups(
+                                reservation.toBuilder().setCustomer(SHARE_ID).build(), 1));
+        long startMs = scheduler.getMonotonicMs();
         runningKeys.add(setup.reservationKey);
-        setup.addContinuation(() -> scheduler.enqueue(() -> finishReplacement(task, old, setup.reservationKey)));
+        setup.addContinuation(
+                () -> scheduler.enqueue(() -> finishReplacement(task, old, setup.reservationKey, startMs)));
         // A replacement that waits for an unreachable domain must not keep the others waiting.
         scheduler.schedule(MIN_RETRY_MS, () -> runningKeys.remove(setup.reservationKey));
         log.append(LogRecord.newBuilder().setReservation(reservation));
         coordinator.startNegotiation(setup);
     }
 
-    private void finishReplacement(Task task, Reservation old, ByteString key) {
-        runningKeys.remove(key);
+    private void finishReplacement(Task task, Reservation old, ByteString key, long startMs) {
         Reservation replacement = Objects.requireNonNull(log.findReservation(key));
+        if (!replacement.hasRefusal()) {
+            long nowMs = scheduler.getMonotonicMs();
+            window.recordRoundTrip(Relations.getRoute(replacement), nowMs - startMs, runningKeys.size(), nowMs);
+            slowStartLimit = Math.min(slowStartLimit + 1, MAX_RUNNING_COUNT);
+        }
+        runningKeys.remove(key);
         Refusal.Reason reason = replacement.getRefusal().getReason();
         if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
             retry(task, old);

@@ -82,6 +82,34 @@ class DisruptionTest {
     }
 
     @Test
+    void feedsOfABusyLinkMoveToItsParallelLinkAFewAtATime() {
+        int feedCount = 300;
+        spec.addLink("spare", "d1", "d2", Scenario.CAPACITY_MBPS);
+        spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
+        ReservationRequest.Builder request =
+                request().setMbps(10).setPath(Path.newBuilder().addLinks("l0").addLinks("l1"));
+        book(request);
+        for (int i = 1; i < feedCount; i++) {
+            scenario.reserve("feed" + i, request);
+        }
+
+        scenario.dropTypes(Signal.Type.HELD);
+        assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedCount()).isEqualTo(feedCount);
+        scenario.runForMs(500);
+        assertThat(listEventTypes()).filteredOn(Event.Type.IMPAIRED::equals).hasSize(feedCount);
+        assertThat(scenario.listSent("d0", "d1", Signal.Type.HOLD).stream()
+                        .map(Signal::getAttempt)
+                        .distinct())
+                .hasSize(feedCount + 64);
+
+        scenario.dropTypes();
+        scenario.runForMs(2_000);
+        assertThat(listEventTypes()).filteredOn(Event.Type.REPLACED::equals).hasSize(feedCount);
+        assertThat(get(get("old").getReplacedBy()).getPathList()).containsExactly("l0", "spare");
+        finish(Phase.RELEASED);
+    }
+
+    @Test
     void rerouteKeepsThePrimaryDiverseFromItsBackup() {
         spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
         book(request().setMbps(1_000).setMaxPriceMicros(1_000_000_000));
@@ -250,6 +278,19 @@ class DisruptionTest {
                         event -> event.getAllocation().getIngress(),
                         event -> event.getAllocation().getEgress())
                 .containsExactly(tuple(Event.Type.ALLOCATED, "l0", "l1"), tuple(Event.Type.FREED, "l0", "l1"));
+    }
+
+    @Test
+    void longPollsOfOneFeedAreAnsweredAnIntervalApart() {
+        book(request());
+        BiConsumer<BrokerService, Consumer<Reply<List<Event>>>> poll =
+                (broker, callback) -> broker.listEvents(CheckedClient.CUSTOMER, 0, 2_000, callback);
+        assertThat(call("d0", poll).getValue()).hasSize(1);
+
+        ClientCall<List<Event>> second = call("d0", poll);
+        assertThat(second.isAnswered()).isFalse();
+        scenario.runForMs(250);
+        assertThat(second.getValue()).hasSize(1);
     }
 
     private void keepEverything() {

@@ -49,15 +49,23 @@ public record History(KeyValueView view) {
                 visitor);
     }
 
-    /** Returns the unreleased segments whose allocation ends after {@code timeS} and passes {@code filter}, by start time. */
+    /** Returns the unreleased allocations that end after {@code timeS} and pass {@code filter}, by start time. */
+    public List<Allocation> listAllocations(long timeS, Predicate<Allocation> filter) {
+        List<Allocation> allocations = new ArrayList<>();
+        scanAllocations(timeS, allocation -> !filter.test(allocation) || allocations.add(allocation));
+        allocations.sort(Comparator.comparingLong(Allocation::getStartS));
+        return allocations;
+    }
+
+    /** Returns the segments of {@link #listAllocations}. */
     public List<Segment> listSegments(long timeS, Predicate<Allocation> filter) {
+        return listSegments(listAllocations(timeS, filter), timeS, filter);
+    }
+
+    /** Reads only the segments of {@code allocations}, unless one of them has format version 1. */
+    public List<Segment> listSegments(List<Allocation> allocations, long timeS, Predicate<Allocation> filter) {
         Set<ByteString> keyPrefixes = new LinkedHashSet<>();
-        scanAllocations(timeS, allocation -> {
-            if (filter.test(allocation)) {
-                keyPrefixes.add(createSegmentKeyPrefix(allocation));
-            }
-            return true;
-        });
+        allocations.forEach(allocation -> keyPrefixes.add(createSegmentKeyPrefix(allocation)));
         List<Segment> segments = new ArrayList<>();
         ByteString tablePrefix = Table.SEGMENT.getFirstKey();
         for (ByteString prefix : keyPrefixes.contains(tablePrefix) ? Set.of(tablePrefix) : keyPrefixes) {
