@@ -40,3 +40,54 @@ stays `pending`.
 
 Seed 785 of 3,000: with its clocks three days ahead, an origin clamped an outage to an empty interval, and would have released the feed as ended. Both now
 use the verified time.
+
+## Rerouting a busy link
+
+`scripts/bench-outage --domains 15` (`5358cc8`) on one 8-core virtual machine, where the kickoff of 750 setups/s alone takes 5.3 to 5.9 cores.
+The feeds come from 6 origins, and a tenth of those that the script books have a diverse backup. Times run from the owner's `PUT` until the customer's
+feed delivers the event. Each row is one run. "Cold" is the first outage after a start, and includes preloaded feeds. "Kill" kills the leaders of the
+owner and of one origin after 0.5 s. Every feed was replaced in every run, and audit and reconciliation passed after each series that ran to its end.
+Every failed link had parallel links, so refusals for price or capacity were not measured. Neither was the full preset.
+
+| Code | Feeds, setups/s | Run | Last `impaired` | Last running | Last | Timeouts | Kickoff p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 5,000, 750 | cold | 3.5 s | 14.8 s | 14.8 s | 2,350 | 12.7 s |
+| | | cold, other machine | 6.3 s | 21.8 s | 21.8 s | 4,442 | 23.7 s |
+| | | warm | 2.2 s | 9.6 s | 9.9 s | 209 | 10.2 s |
+| | | kill | 3.7 s | 15.9 s | 16.6 s | 3,370 | 13.5 s |
+| Only a window, of at least 16 | 5,000, 750 | cold, with a profiler | 2.9 s | 13.3 s | 14.0 s | 0 | 1.2 s |
+| | | warm | 1.8 s | 9.7 s | 11.6 s | 0 | 0.26 s |
+| | | kill | 3.0 s | 11.3 s | 12.8 s | 0 | 0.43 s |
+| `120c521` | 5,000, 750 | cold | 3.3 s | 9.3 s | 9.8 s | 0 | 4.6 s |
+| | | warm | 1.9 s | 5.1 s | 7.5 s | 0 | 3.6 s |
+| | | kill | 3.6 s | 6.3 s | 9.0 s | 0 | 2.0 s |
+| `120c521` | 5,000, 100 | cold | 3.1 s | 7.2 s | 7.9 s | 0 | 0.72 s |
+| | | warm | 1.8 s | 3.9 s | 6.3 s | 0 | 0.38 s |
+| | | kill | 2.8 s | 4.4 s | 6.8 s | 0 | 0.41 s |
+| `120c521` | 1,302, 750 | cold | 1.1 s | 3.8 s | 3.8 s | 0 | 2.1 s |
+| | 1,274, 750 | cold | 1.4 s | 3.3 s | 3.3 s | 0 | 1.5 s |
+| | 1,250, 750 | warm | 0.8 s | 1.8 s | 2.6 s | 0 | 1.0 s |
+| | | kill | 1.7 s | 2.1 s | 2.6 s | 0 | 1.0 s |
+
+On this machine 5,000 feeds are reported within 5 s, but not rerouted. A quarter of them, which matches the quarter of a kickoff, are.
+
+- Each origin started 256 reroutes at once, and 256 more every second, in the customer's own share of the window. Most ran into the deadline of 4 s.
+  They now have a window that follows their duration, and a share of their own.
+- The least window trades the two delays. With 16 the kickoff suffers less. 64 was taken, because a feed that is down is more urgent than a new setup.
+- The owner read all segments before its answer and its first notice, 1.1 to 2.1 s. It now answers from the allocations in 0.1 to 0.2 s, and reads the segments in batches.
+- The profile showed quotes, probably because another route of equal length often exceeds the price limit. A parallel link is now tried first.
+
+The last three were measured only together. Left: reading the replaced segment takes 15% of a transit leader's CPU, and the first outage runs cold code.
+
+## The cost of followers
+
+The same machine and kickoff, in alternating runs, with 30 followers: one on every customer's and operator's feed, in a Python process on the same cores.
+
+| Code | p99 without, ms | p99 with, ms |
+| --- | --- | --- |
+| Before | 72, 66, 85 | 182, 106, 150 |
+| A delay of 200 ms for every long poll | 43, 47, 41 | 71, 56, 65 |
+| `120c521`: answers of one feed 250 ms apart | 59, 64, 86 | 84, 88, 95 |
+
+Only a poll that had waited was delayed, so a follower of a busy feed polled without a pause. A fixed delay would also postpone a lone event.
+The nodes' CPU per setup now shows no increase (7.1 to 7.8 ms in both). The p99 is still 10 to 26 ms higher; the followers' own CPU was not separated from that.
