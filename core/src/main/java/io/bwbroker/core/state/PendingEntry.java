@@ -1,10 +1,13 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.LogEntry;
 import io.bwbroker.proto.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,9 @@ public final class PendingEntry implements Transaction {
     private final List<Write> writes = new ArrayList<>();
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> durableActions = new ArrayList<>();
-    private final List<LogRecord> records = new ArrayList<>();
+    /** Serialized on arrival, while their objects are in the processor's cache. */
+    private final List<byte[]> records = new ArrayList<>();
+
     private int sizeBytes;
     private boolean awaited;
     private boolean durable;
@@ -60,6 +65,8 @@ public final class PendingEntry implements Transaction {
 
     @Override
     public void append(ByteString key, MessageLite value, boolean visible) {
+        // The store needs the size, which the message memoizes. By then, its fields have left the processor's cache.
+        var _ = value.getSerializedSize();
         writes.add(new Write(key, value, Kind.APPEND, visible));
         if (visible) {
             pendingRows.put(key, value);
@@ -99,7 +106,7 @@ public final class PendingEntry implements Transaction {
     }
 
     void addRecord(LogRecord record) {
-        records.add(record);
+        records.add(record.toByteArray());
         sizeBytes += record.getSerializedSize();
     }
 
@@ -111,13 +118,26 @@ public final class PendingEntry implements Transaction {
         return awaited;
     }
 
+    /** Returns the serialized {@link LogEntry}. */
     byte[] serialize() {
-        return LogEntry.newBuilder()
-                .setFormatVersion(DomainState.FORMAT_VERSION)
-                .setTimeMs(timeMs)
-                .addAllRecords(records)
-                .build()
-                .toByteArray();
+        int entryBytes =
+                CodedOutputStream.computeUInt32Size(LogEntry.FORMAT_VERSION_FIELD_NUMBER, DomainState.FORMAT_VERSION)
+                        + CodedOutputStream.computeInt64Size(LogEntry.TIME_MS_FIELD_NUMBER, timeMs);
+        for (byte[] record : records) {
+            entryBytes += CodedOutputStream.computeByteArraySize(LogEntry.RECORDS_FIELD_NUMBER, record);
+        }
+        byte[] entry = new byte[entryBytes];
+        CodedOutputStream output = CodedOutputStream.newInstance(entry);
+        try {
+            output.writeUInt32(LogEntry.FORMAT_VERSION_FIELD_NUMBER, DomainState.FORMAT_VERSION);
+            for (byte[] record : records) {
+                output.writeByteArray(LogEntry.RECORDS_FIELD_NUMBER, record);
+            }
+            output.writeInt64(LogEntry.TIME_MS_FIELD_NUMBER, timeMs);
+        } catch (IOException e) {
+            throw new UncheckedIOException("the entry does not fit entryBytes=" + entryBytes, e);
+        }
+        return entry;
     }
 
     void writeToStore(KeyValueStore store) {
