@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from acceptance.record import PUT_STATUSES, Call, Record
 from acceptance.times import parse_time
@@ -71,22 +71,32 @@ def find_release_send_times(record: Record) -> dict[str, float]:
     return times
 
 
-def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) -> list[Json]:
-    """Returns negative loads, so that a link counts the larger of an allocation and one hold that replaces it."""
-    replacements = {
-        get_related_id(record.reservations.get(hold["reservation_id"], {}), "replaces"): hold for hold in holds
-    }
-    overlaps = (
-        {
-            "links": set(old["links"]) & set(hold["links"]),
-            "mbps": -min(old["mbps"], hold["mbps"]),
-            "start": max(old["start"], hold["start"]),
-            "end": min(old["end"], hold["end"]),
-        }
-        for old in allocations
-        if (hold := replacements.get(old["reservation_id"]))
-    )
-    return [overlap for overlap in overlaps if overlap["start"] < overlap["end"]]
+def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) -> Iterator[Json]:
+    """Yields negative loads, so that a link counts the larger of a change's holds and its replaced allocations.
+
+    A change is a replacement or a group. Changes of a common reservation count as one, so no allocation counts twice.
+    """
+    members_by_group = collect_groups(record)
+    changes: list[tuple[set[str], list[Json]]] = []
+    for hold in holds:
+        reservation = record.reservations.get(hold["reservation_id"], {})
+        members = members_by_group.get(get_related_id(reservation, "group_id") or "", [reservation])
+        old_ids, change_holds = collect_replaced_ids(members), [hold]
+        for other in [change for change in changes if change[0] & old_ids]:
+            changes.remove(other)
+            old_ids, change_holds = old_ids | other[0], change_holds + other[1]
+        changes.append((old_ids, change_holds))
+    for old_ids, change_holds in changes:
+        holds_by_link = group_by_link(change_holds)
+        for link_id, olds in group_by_link(old for old in allocations if old["reservation_id"] in old_ids).items():
+            times = {load[field] for load in olds + holds_by_link[link_id] for field in ("start", "end")}
+            for start, end in pairwise(sorted(times)):
+                mbps = min(compute_peak_mbps(loads, start, end) for loads in (olds, holds_by_link[link_id]))
+                yield {"links": [link_id], "mbps": -mbps, "start": start, "end": end}
+
+
+def collect_replaced_ids(members: list[Json]) -> set[str]:
+    return {old_id for member in members if (old_id := get_related_id(member, "replaces"))}
 
 
 def extract_final_fields(document: Json) -> Json:
@@ -147,7 +157,7 @@ def check_capacity(record: Record) -> Iterator[str]:
         # An allocation in both listings existed when the holds were listed.
         later_ids = {allocation["reservation_id"] for allocation in sample.allocations_after}
         allocations = [line for line in sample.allocations_before if line["reservation_id"] in later_ids]
-        overlaps = list_overlaps(record, allocations, sample.holds)
+        overlaps = list(list_overlaps(record, allocations, sample.holds))
         for link_id, loads in group_by_link(allocations + sample.holds + overlaps).items():
             if (peak_mbps := compute_peak_mbps(loads)) > capacities[link_id]:
                 yield f"link={link_id} has allocations and holds with peak_mbps={peak_mbps}"
@@ -172,12 +182,13 @@ def check_refusals(record: Record) -> Iterator[str]:
         if refusal["reason"] == "capacity":
             group_id = get_related_id(reservation, "group_id")
             members = members_by_group[group_id] if group_id else [reservation]
+            replaced_ids = collect_replaced_ids(members)
             possibly_concurrent = [
                 other
                 for other in reservations_by_link[refusal["link"]]
                 if put_sent_s[other["reservation_id"]] <= refused_s[reservation_id]
                 and released_s[other["reservation_id"]] >= put_sent_s[reservation_id]
-                and other["reservation_id"] != get_related_id(reservation, "replaces")
+                and other["reservation_id"] not in replaced_ids
             ]
             peak_mbps = compute_peak_mbps(possibly_concurrent + members, reservation["start"], reservation["end"])
             if peak_mbps <= record.topology.capacities[refusal["link"]]:

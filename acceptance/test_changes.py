@@ -46,6 +46,29 @@ class ChangeTest(ChangeTestCase):
             old = self.assert_call(200, "GET", feed["request_id"])
             self.assertEqual(old["credit_micros"], replacement["total_micros"])
 
+    def test_group_moves_consecutive_members(self):
+        def format_start(offset_s):
+            return format_time(self.start_s + offset_s)
+
+        offsets_s = (0, HOUR_S)
+        feeds = self.assert_group(
+            201, *(self.create_body(path=PATH, mbps=8000, start=format_start(s), duration_s=HOUR_S) for s in offsets_s)
+        )
+        changes = [self.create_change(f, path=PATH, start=format_start(s + 1800)) for f, s in zip(feeds, offsets_s)]
+        for feed, replacement in zip(feeds, self.assert_group(201, *changes)):
+            old = self.assert_call(200, "GET", feed["request_id"])
+            self.assertEqual(old["credit_micros"], replacement["total_micros"])
+
+    def test_group_shifts_bandwidth_between_members(self):
+        large, small = self.assert_group(201, *(self.create_body(path=PATH, mbps=mbps) for mbps in (8000, 4000)))
+        self.assert_group(
+            201,
+            self.create_body(path=PATH, mbps=1000),
+            self.create_change(small, path=PATH, mbps=8000),
+            self.create_change(large, path=PATH, mbps=3000),
+        )
+        self.assert_group(409, self.create_body(path=PATH, mbps=1))
+
     def test_refused_group_leaves_every_old_reservation_untouched(self):
         feeds = self.assert_group(201, *[self.create_body(path=PATH, mbps=4000)] * 3)
         self.assert_group(409, *(self.create_change(feed, mbps=4000 + index) for index, feed in enumerate(feeds)))

@@ -8,7 +8,7 @@ They had run only in the simulation, and never across a restore. `acceptance/tes
 | --- | --- | --- |
 | A restored origin showed replaced reservations as booked: 16 Gbps on a 12 Gbps link. Others lacked `replaced_by` or a fee's credit. | A neighbour on both paths frees the old allocation at `COMMIT`, and then drops the receipts of the `RELEASE`. | Derive the release from the replacement's commit. |
 | With a 50% tier, a change of labels made a later release cost 12.00 instead of 8.00. | The tier applied to what was left after the carried share. | The offer states both, and the domain keeps the larger. |
-| A group that moves two consecutive 8 Gbps feeds by 30 minutes on a 12 Gbps link is refused. So is 8 + 4 to 4 + 8. | A member counts only its own old reservation as free. | Left. Members commit one by one, on routes of their own, so a domain would need an atomic commit of the group. |
+| A group that moves two consecutive 8 Gbps feeds by 30 minutes on a 12 Gbps link is refused. So is 8 + 4 to 4 + 8. | A member counts only its own old reservation as free. | Fixed later: see [groups.md](groups.md#room-that-a-sibling-gives-up). |
 
 Storing the late receipts was the other option for the first. It would not help a domain that has lost the commit before the
 `RELEASE` was sent. `RandomRollbackTest` now sends replacements, and each step left fewer of its seeds failing:

@@ -58,7 +58,7 @@ public final class AdmissionControl {
     }
 
     /** {@code horizonS} is the time before which the calendars are pruned. The load of {@code replaced} counts as free. */
-    public Verdict evaluateAttempt(LocalAttempt local, long horizonS, @Nullable Allocation replaced) {
+    public Verdict evaluateAttempt(LocalAttempt local, long horizonS, List<Allocation> replaced) {
         Allocation.Builder allocation = local.createAllocation();
         Refusal.Builder refusal = collectOwnLinks(local, allocation);
         if (refusal == null) {
@@ -154,7 +154,7 @@ public final class AdmissionControl {
                         .setScope(RefusalScopes.fromVariables(violation.variables()));
     }
 
-    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation, @Nullable Allocation replaced) {
+    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation, List<Allocation> replaced) {
         long startS = allocation.getStartS();
         long endS = allocation.getEndS();
         boolean contended = false;
@@ -182,11 +182,11 @@ public final class AdmissionControl {
                 .setUsageMicros(usageMicros)
                 .addAllRefundTiers(terms.getRefundTiersList())
                 .build();
-        return new Verdict.Admissible(allocation, offer, contended, null);
+        return new Verdict.Admissible(allocation, offer, contended, null, List.of());
     }
 
     private Refusal refuseForCapacity(
-            LocalAttempt local, Allocation allocation, String linkId, @Nullable Allocation replaced) {
+            LocalAttempt local, Allocation allocation, String linkId, List<Allocation> replaced) {
         // The detail crosses domains, so it does not reveal the capacity or the load.
         String detail = "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
         Refusal.Builder refusal =
@@ -199,12 +199,12 @@ public final class AdmissionControl {
                         .build();
     }
 
-    private LinkRoom getRoom(String linkId, @Nullable Allocation replaced) {
-        return LinkRoom.create(calendars.apply(linkId), linkId, replaced);
+    private LinkRoom getRoom(String linkId, List<Allocation> replaced) {
+        return new LinkRoom(calendars.apply(linkId), linkId, replaced);
     }
 
     /** Saves the origin a round for each of them. */
-    private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId, @Nullable Allocation replaced) {
+    private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId, List<Allocation> replaced) {
         Attempt attempt = local.attempt();
         return topology.listOwnedLinks(local.getDomain()).stream()
                 .filter(linkId -> !linkId.equals(refusedLinkId)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds every member of a group, and then decides all of them in one log entry. The members are held in parallel. Those that meet
  * other holds are then held one at a time, with a list of their siblings, so that a domain can tell the group's own load from a
- * race. In a race the younger group gives up all of its holds and starts again. See journal/groups.md.
+ * race. So are those that need the room of a reservation that a sibling replaces. In a race the younger group gives up all of its holds and starts again. See journal/groups.md.
  */
 final class GroupSetup {
     private static final long BASE_DEADLINE_MS = 7_000;
@@ -81,6 +81,8 @@ final class GroupSetup {
         private final Member member;
         private final AttemptContext attemptContext;
         private boolean siblingsCanMove;
+        /** Set if the refusal of a quote has excluded a route that lenders might make room on. */
+        private boolean lendersCanHelp;
 
         MemberSetup(Member member, RouteSearch search) {
             super(
@@ -101,7 +103,13 @@ final class GroupSetup {
         }
 
         @Override
+        LocalAttempt addLenders(LocalAttempt local) {
+            return member.sequential ? lenders.addLenders(local) : local;
+        }
+
+        @Override
         void observeRefusal(Refusal refusal) {
+            lendersCanHelp |= needsLenders(refusal);
             siblingsCanMove |= refusal.getRule().equals(Limits.GROUP_RULE)
                     && members.stream().anyMatch(sibling -> canAvoidLink(sibling, refusal.getLink()));
         }
@@ -110,15 +118,13 @@ final class GroupSetup {
         void onAttemptSignal(Signal signal) {
             boolean contended = signal.getType() == Signal.Type.QUEUED || signal.getType() == Signal.Type.BUSY;
             boolean holdsNothing = attemptContext.getSiblings().getSequencesCount() == 0;
-            if (!contended || (member.sequential && (holdsNothing || signal.getMayWait()))) {
+            if (!(contended || needsLenders(signal.getRefusal()))
+                    || (member.sequential && (holdsNothing || signal.getMayWait()))) {
                 super.onAttemptSignal(signal);
             } else if (member.sequential) {
                 restartAfterBackoff(member);
             } else {
-                cancel();
-                member.setup = null;
-                member.sequential = true;
-                advance();
+                retrySequentially();
             }
         }
 
@@ -128,12 +134,15 @@ final class GroupSetup {
             coordinator.removeOperation(this);
             member.setup = null;
             member.vote = new Vote(local, offers, accepted);
+            lenders.recordHold(local);
             advance();
         }
 
         @Override
         void finishRefused(Reservation refused, boolean byOrigin) {
-            if (siblingsCanMove
+            if (lendersCanHelp) {
+                retrySequentially();
+            } else if (siblingsCanMove
                     && refused.getRefusal().getReason() == Refusal.Reason.CAPACITY
                     && reorderCount++ < MAX_REORDER_COUNT) {
                 moveToFront(member);
@@ -141,6 +150,19 @@ final class GroupSetup {
             } else {
                 refuseGroup(member, refused, byOrigin);
             }
+        }
+
+        private boolean needsLenders(Refusal refusal) {
+            return !member.sequential
+                    && refusal.getReason() == Refusal.Reason.CAPACITY
+                    && lenders.hasLenderOnLink(member.reservation, refusal.getLink());
+        }
+
+        private void retrySequentially() {
+            cancel();
+            member.setup = null;
+            member.sequential = true;
+            advance();
         }
     }
 
@@ -150,6 +172,7 @@ final class GroupSetup {
     /** In the order in which they are held. */
     private final List<Member> members = new ArrayList<>();
 
+    private final GroupLenders lenders;
     private final long startMs;
     private long deadlineMs;
     private long roundStartMs;
@@ -160,6 +183,7 @@ final class GroupSetup {
     GroupSetup(Coordinator coordinator, List<Reservation> reservations, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
         this.permit = permit;
+        this.lenders = new GroupLenders(coordinator, reservations);
 
         this.startMs = coordinator.getMonotonicMs();
         long arrivalMs = coordinator.takeGroupArrivalMs();
@@ -295,6 +319,7 @@ final class GroupSetup {
 
     private void abortMembers() {
         roundCount++;
+        lenders.clearHolds();
         for (Member member : members) {
             if (member.setup != null) {
                 member.setup.cancel();

@@ -113,6 +113,11 @@ abstract class Negotiation extends Operation {
         return AttemptContext.getDefaultInstance();
     }
 
+    /** Returns {@code local} with the reservations that other members of its group replace. */
+    LocalAttempt addLenders(LocalAttempt local) {
+        return local;
+    }
+
     /** Sees each refusal of a domain, before the next route is selected. */
     void observeRefusal(Refusal refusal) {}
 
@@ -226,7 +231,7 @@ abstract class Negotiation extends Operation {
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         coordinator.registerAttempt(local, this);
-        return local;
+        return addLenders(local);
     }
 
     /** Routes around {@code refusal} if it can. Otherwise the request is refused, but only if the refusal is recorded. */

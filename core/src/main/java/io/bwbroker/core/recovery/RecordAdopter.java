@@ -127,9 +127,7 @@ record RecordAdopter(
                                     local, allocation.build(), record.receipt().getOffer()),
                     record);
         }
-        if (hold.hasReplacement()) {
-            participant.freeReplacedAllocation(hold);
-        }
+        participant.freeReplacedAllocations(hold);
         adoption.setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
                         .setHoldSeq(hold.getDecision().getSeq())

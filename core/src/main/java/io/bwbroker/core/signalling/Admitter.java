@@ -1,10 +1,12 @@
 package io.bwbroker.core.signalling;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.model.calendar.LoadBorrower;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
@@ -15,11 +17,13 @@ import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,17 +80,21 @@ record Admitter(
         }
         Segment replaced =
                 local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log::findSegment, signer) : null;
+        List<Hold> lenders = local.hasContext() ? listLenders(local, replaced) : List.of();
         Verdict verdict = state.getConfig()
                 .getAdmission()
                 .evaluateAttempt(
                         local,
                         state.getHorizonS(),
-                        replaced == null ? null : replaced.getHold().getAllocation());
+                        lenders.isEmpty() ? List.of() : Lists.transform(lenders, Hold::getAllocation));
         if (!(verdict instanceof Verdict.Admissible admissible)) {
             return verdict;
         }
         if (replaced != null) {
             admissible = addReplacement(local, admissible, replaced.getHold());
+        }
+        if (!lenders.isEmpty()) {
+            admissible = addOverlaps(admissible, lenders);
         }
         refusal = checkLiveCounts(local, admissible.allocation());
         if (refusal == null && admissible.contended() && local.context().hasSiblings()) {
@@ -125,27 +133,51 @@ record Admitter(
             // The tiers keep nothing of a disrupted reservation.
             replacement.clearCarriedMicros();
         }
-        Allocation overlap = Allocation.newBuilder()
-                .addAllLinks(allocation.getLinksList().stream()
-                        .filter(old.getAllocation().getLinksList()::contains)
-                        .toList())
-                .setMbps(Math.min(allocation.getMbps(), old.getAllocation().getMbps()))
-                .setStartS(Math.max(allocation.getStartS(), old.getAllocation().getStartS()))
-                .setEndS(Math.min(allocation.getEndS(), old.getAllocation().getEndS()))
-                .build();
-        // An earlier attempt of the same request may share the load until its ABORT arrives.
-        if (overlap.getLinksCount() > 0
-                && overlap.getStartS() < overlap.getEndS()
-                && !state.getOverlaps().isShared(replacement.getReplacedSeq())) {
-            replacement.setOverlap(overlap);
-        }
         return new Verdict.Admissible(
                 allocation,
                 verdict.offer().toBuilder()
                         .setCarriedMicros(replacement.getCarriedMicros())
                         .build(),
-                !state.getLinks().hasRoom(allocation, List.of(replacement.getOverlap())),
-                replacement.build());
+                verdict.contended(),
+                replacement.build(),
+                verdict.overlaps());
+    }
+
+    /** Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. */
+    private List<Hold> listLenders(LocalAttempt local, @Nullable Segment replaced) {
+        return Stream.concat(
+                        Stream.ofNullable(replaced),
+                        local.context().getSiblings().getLendersList().stream()
+                                .flatMap(lender -> Stream.ofNullable(
+                                        ReplacementProofs.findLenderSegment(local, lender, log::findSegment, signer))))
+                .filter(segment -> !segment.getAllocationFreed())
+                .map(Segment::getHold)
+                .distinct()
+                .toList();
+    }
+
+    private Verdict.Admissible addOverlaps(Verdict.Admissible verdict, List<Hold> lenders) {
+        LoadBorrower borrower = new LoadBorrower(verdict.allocation());
+        List<Overlap> overlaps = new ArrayList<>();
+        for (Hold lender : lenders) {
+            long seq = lender.getDecision().getSeq();
+            // A sibling may have borrowed some of it, or an earlier attempt whose ABORT has not arrived.
+            List<Allocation> loads = borrower.borrowLoads(
+                    lender.getAllocation(), state.getOverlaps().listLentLoads(seq));
+            if (!loads.isEmpty()) {
+                overlaps.add(Overlap.newBuilder()
+                        .setAllocationSeq(seq)
+                        .setAttempt(lender.getAttempt())
+                        .addAllLoads(loads)
+                        .build());
+            }
+        }
+        return new Verdict.Admissible(
+                verdict.allocation(),
+                verdict.offer(),
+                !state.getLinks().hasRoom(verdict.allocation(), borrower.getBorrowedLoads()),
+                verdict.replacement(),
+                overlaps);
     }
 
     /** The arrival time is also the billing time, so this keeps a neighbour from moving a charge to another period. */

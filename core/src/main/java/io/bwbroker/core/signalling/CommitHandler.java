@@ -47,9 +47,7 @@ record CommitHandler(
             List<Offer> offers,
             List<ByteString> upstreamReceipts,
             LogRecord.Builder record) {
-        if (participation.hold.hasReplacement()) {
-            releases.freeReplacedAllocation(participation.hold);
-        }
+        releases.freeReplacedAllocations(participation.hold);
         participation.receipts = addOwnReceipt(participation, offers.getFirst().getMac(), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;

@@ -42,7 +42,7 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
                         listForeignHolds(other -> ContentionQueue.ARRIVAL_ORDER.compare(local.attempt(), other) <= 0));
     }
 
-    /** Also returns the load that the attempt shares with the allocation that it replaces. */
+    /** Also returns the load that the attempt would borrow from replaced allocations. */
     private List<Allocation> listForeignHolds(Predicate<Attempt> filter) {
         Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
         List<Allocation> allocations = new ArrayList<>();
@@ -58,9 +58,7 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
                 }
             }
         }
-        if (verdict.replacement() != null) {
-            allocations.add(verdict.replacement().getOverlap());
-        }
+        verdict.overlaps().forEach(overlap -> allocations.addAll(overlap.getLoadsList()));
         return allocations;
     }
 }

@@ -192,6 +192,9 @@ final class HoldHandler {
         Hold.Builder builder = decisions.createHold(local, verdict.allocation(), verdict.offer());
         if (local.hasContext()) {
             builder.setContext(local.context());
+            long seq = builder.getDecision().getSeq();
+            verdict.overlaps()
+                    .forEach(overlap -> builder.addOverlaps(overlap.toBuilder().setHoldSeq(seq)));
         }
         if (verdict.replacement() != null) {
             builder.setReplacement(verdict.replacement());

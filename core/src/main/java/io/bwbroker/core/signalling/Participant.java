@@ -138,9 +138,9 @@ public final class Participant implements NeighbourListener {
         return stalled.size();
     }
 
-    /** Frees the allocation that {@code hold} replaces, for a commit that is recovered. */
-    public void freeReplacedAllocation(Hold hold) {
-        releases.freeReplacedAllocation(hold);
+    /** Frees the allocations that {@code hold} replaces or has borrowed from, for a commit that is recovered. */
+    public void freeReplacedAllocations(Hold hold) {
+        releases.freeReplacedAllocations(hold);
     }
 
     /** Returns the unresolved hold of the attempt, if there is one. */

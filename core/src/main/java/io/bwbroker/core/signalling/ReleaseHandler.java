@@ -18,6 +18,7 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -59,8 +60,26 @@ record ReleaseHandler(
         }
     }
 
-    /** Frees the allocation that {@code hold} replaces, as the hold commits. The origin's {@code RELEASE} follows for the credits. */
-    void freeReplacedAllocation(Hold hold) {
+    /**
+     * Frees the allocations that {@code hold} replaces or has borrowed from, as the hold commits. One that a sibling replaces is not
+     * released yet: that is left to the sibling's commit or to {@code RELEASE}, so its credit is independent of the order of commits.
+     */
+    void freeReplacedAllocations(Hold hold) {
+        if (hold.hasReplacement()) {
+            releaseReplacedSegment(hold);
+        }
+        for (int i = 0; i < hold.getOverlapsCount(); i++) {
+            Segment lender =
+                    Objects.requireNonNull(log.findSegment(hold.getOverlaps(i).getAttempt()));
+            if (!lender.hasReleasedAtS() && !lender.getAllocationFreed()) {
+                log.append(LogRecord.newBuilder()
+                        .setFreedSegment(lender.toBuilder().setAllocationFreed(true)));
+            }
+        }
+    }
+
+    /** The origin's {@code RELEASE} follows for the credits. */
+    private void releaseReplacedSegment(Hold hold) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), state.getDomainId());
         Segment segment = log.findSegment(old.key());
         // A recovery may not have returned the segment yet.

@@ -3,7 +3,10 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Lender;
 import io.bwbroker.proto.Segment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,35 +15,77 @@ import org.jspecify.annotations.Nullable;
  * a proof is the MAC of the domain's old offer. Only the domains upstream of it know that, and they could release it anyway.
  */
 public final class ReplacementProofs {
+    private static final long REPLACEMENT_KEY_MASK = 0;
+    /** A proof that permits borrowing does not permit a replacement, which changes the credit. */
+    private static final long LENDER_KEY_MASK = -1;
+
     private ReplacementProofs() {}
 
     /** {@code replaced} is the origin's segment. The origin needs no proof, so its own is 0. */
     public static AttemptContext.Builder addProofs(
             AttemptContext.Builder context, Segment replaced, ByteString attempt) {
-        context.setReplacedAttempt(replaced.getHold().getAttempt()).addReplacementProofs(0);
-        replaced.getDownstreamOffersList()
-                .forEach(offer -> context.addReplacementProofs(computeProof(offer.getMac(), attempt)));
-        return context;
+        return context.setReplacedAttempt(replaced.getHold().getAttempt())
+                .addAllReplacementProofs(listProofs(replaced, attempt, REPLACEMENT_KEY_MASK));
+    }
+
+    /** {@code replaced} is the origin's segment of a reservation that a sibling of {@code attempt} replaces. */
+    public static Lender createLender(Segment replaced, ByteString attempt) {
+        return Lender.newBuilder()
+                .setAttempt(replaced.getHold().getAttempt())
+                .addAllProofs(listProofs(replaced, attempt, LENDER_KEY_MASK))
+                .build();
     }
 
     /** Returns the unreleased segment that {@code local} has proved to replace, or null. */
     public static @Nullable Segment findReplacedSegment(
             LocalAttempt local, Function<ByteString, @Nullable Segment> findSegment, OfferSigner signer) {
         AttemptContext context = local.context();
-        LocalAttempt old = context.getReplacedAttempt().isEmpty()
-                ? null
-                : LocalAttempt.parse(context.getReplacedAttempt(), local.getDomain());
+        return findProvedSegment(
+                local,
+                context.getReplacedAttempt(),
+                context.getReplacementProofsList(),
+                REPLACEMENT_KEY_MASK,
+                findSegment,
+                signer);
+    }
+
+    /** Returns the unreleased segment of {@code lender} if {@code local} has proved that it may borrow from it, or null. */
+    static @Nullable Segment findLenderSegment(
+            LocalAttempt local,
+            Lender lender,
+            Function<ByteString, @Nullable Segment> findSegment,
+            OfferSigner signer) {
+        return findProvedSegment(
+                local, lender.getAttempt(), lender.getProofsList(), LENDER_KEY_MASK, findSegment, signer);
+    }
+
+    private static @Nullable Segment findProvedSegment(
+            LocalAttempt local,
+            ByteString oldKey,
+            List<Long> proofs,
+            long keyMask,
+            Function<ByteString, @Nullable Segment> findSegment,
+            OfferSigner signer) {
+        LocalAttempt old = oldKey.isEmpty() ? null : LocalAttempt.parse(oldKey, local.getDomain());
         Segment segment = old == null ? null : findSegment.apply(old.key());
         if (old == null || segment == null || !segment.hasHold() || segment.hasReleasedAtS()) {
             return null;
         }
         boolean proved = local.isOrigin()
-                || (old.index() < context.getReplacementProofsCount()
-                        && context.getReplacementProofs(old.index())
+                || (old.index() < proofs.size()
+                        && proofs.get(old.index())
                                 == computeProof(
-                                        signer.computeMac(segment.getHold(), segment.getDownstreamOffersList()),
+                                        signer.computeMac(segment.getHold(), segment.getDownstreamOffersList())
+                                                ^ keyMask,
                                         local.key()));
         return proved ? segment : null;
+    }
+
+    private static List<Long> listProofs(Segment replaced, ByteString attempt, long keyMask) {
+        List<Long> proofs = new ArrayList<>(List.of(0L));
+        replaced.getDownstreamOffersList()
+                .forEach(offer -> proofs.add(computeProof(offer.getMac() ^ keyMask, attempt)));
+        return proofs;
     }
 
     private static long computeProof(long offerMac, ByteString attempt) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks what a neighbour has sent against the path that the signal carries. */
 public final class SignalValidator {
-    private static final int MAX_CONTEXT_BYTES = 14 << 10;
+    public static final int MAX_CONTEXT_BYTES = 14 << 10;
 
     private SignalValidator() {}
 

@@ -38,7 +38,7 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
                 Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
                 transaction);
         Segment segment = Segment.newBuilder()
-                .setHold(hold)
+                .setHold(hold.hasContext() ? removeBorrowing(hold) : hold)
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
                 .addAllCommitReceipts(commit.getReceiptsList())
                 .build();
@@ -62,6 +62,14 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
             throw new IllegalStateException(kind + " seq=" + seq + " does not follow count=" + count);
         }
         return seq;
+    }
+
+    /** A segment is kept forever, and these fields matter only until the commit. */
+    private static Hold removeBorrowing(Hold hold) {
+        return hold.toBuilder()
+                .clearOverlaps()
+                .setContext(hold.getContext().toBuilder().clearSiblings())
+                .build();
     }
 
     private static void appendRow(ByteString key, MessageLite value, Transaction transaction) {

@@ -2,6 +2,7 @@ package io.bwbroker.core.state;
 
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.calendar.LinkRoom;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;
@@ -11,8 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -100,30 +99,10 @@ public final class LinkTable {
         allCalendars.values().forEach(calendar -> calendar.prune(horizonS));
     }
 
-    /** Checks each period in which the ignored load is constant. */
     public boolean hasRoomOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
-        NavigableMap<Long, Long> ignoredChanges = new TreeMap<>(Map.of(allocation.getEndS(), 0L));
-        for (Allocation other : ignored) {
-            if (other.getLinksList().contains(linkId)) {
-                ignoredChanges.merge(other.getStartS(), other.getMbps(), Long::sum);
-                ignoredChanges.merge(other.getEndS(), -other.getMbps(), Long::sum);
-            }
-        }
-        LinkCalendar calendar = getCalendar(linkId);
-        long startS = allocation.getStartS();
-        long ignoredMbps = 0;
-        for (Map.Entry<Long, Long> change :
-                ignoredChanges.headMap(allocation.getEndS(), true).entrySet()) {
-            long endS = change.getKey();
-            if (endS > startS) {
-                if (calendar.getFreeMbps(startS, endS) + ignoredMbps < allocation.getMbps()) {
-                    return false;
-                }
-                startS = endS;
-            }
-            ignoredMbps += change.getValue();
-        }
-        return true;
+        return new LinkRoom(getCalendar(linkId), linkId, ignored)
+                        .getFreeMbps(allocation.getStartS(), allocation.getEndS())
+                >= allocation.getMbps();
     }
 
     private long getFreeMbps(String linkId, Allocation allocation) {

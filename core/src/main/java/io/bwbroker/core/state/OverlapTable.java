@@ -1,78 +1,95 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.TreeBasedTable;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
-import io.bwbroker.proto.Replacement;
-import java.util.HashMap;
-import java.util.Map;
+import io.bwbroker.proto.Overlap;
+import java.util.List;
 
 /**
- * The holds that share load with the allocation that they replace. The shared load is subtracted from the total load for as
- * long as both exist, so a link counts the larger of the two. An allocation shares its load with one hold at a time.
+ * The load that holds have borrowed from replaced allocations. It is subtracted from the total load for as long as both the hold
+ * and the allocation exist, so a link counts it once.
  */
 public final class OverlapTable {
     private final LinkTable links;
-    private final Map<Long, Hold> holdsByReplacedSeq = new HashMap<>();
+    /** By the seq of the allocation, and then by that of the hold. */
+    private final TreeBasedTable<Long, Long, Overlap> overlaps = TreeBasedTable.create();
 
     OverlapTable(LinkTable links) {
         this.links = links;
     }
 
-    public boolean isShared(long allocationSeq) {
-        return holdsByReplacedSeq.containsKey(allocationSeq);
-    }
-
-    /** Returns whether the overlap of {@code hold} is subtracted at present. */
-    public boolean isSharing(Hold hold) {
-        Hold sharing = hold.hasReplacement()
-                ? holdsByReplacedSeq.get(hold.getReplacement().getReplacedSeq())
-                : null;
-        return sharing != null
-                && sharing.getDecision().getSeq() == hold.getDecision().getSeq();
+    /** Returns what holds have borrowed from the allocation. */
+    public List<Allocation> listLentLoads(long allocationSeq) {
+        return overlaps.row(allocationSeq).values().stream()
+                .flatMap(overlap -> overlap.getLoadsList().stream())
+                .toList();
     }
 
     /** Call {@link #subtractLoads} afterwards. */
     void load(KeyValueView store) {
-        store.scan(Table.OVERLAP.getFirstKey(), Table.OVERLAP.getEndKey(), Hold.parser(), hold -> {
-            holdsByReplacedSeq.put(hold.getReplacement().getReplacedSeq(), hold);
+        store.scan(Table.OVERLAP.getFirstKey(), Table.OVERLAP.getEndKey(), Overlap.parser(), overlap -> {
+            overlaps.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
             return true;
         });
     }
 
     /** Applies every overlap to calendars that have just been loaded. */
     void subtractLoads() {
-        holdsByReplacedSeq
-                .values()
-                .forEach(hold -> links.addLoad(hold.getReplacement().getOverlap(), -1, 0));
+        overlaps.values().forEach(overlap -> addLoads(overlap, -1));
     }
 
     void onHoldPlaced(Hold hold, Transaction transaction) {
-        if (hold.getReplacement().hasOverlap()) {
-            setSharing(hold, true);
-            transaction.onRollback(() -> setSharing(hold, false));
-            transaction.insert(Table.OVERLAP.createKey(hold.getReplacement().getReplacedSeq()), hold);
+        for (int i = 0; i < hold.getOverlapsCount(); i++) {
+            Overlap overlap = hold.getOverlaps(i);
+            addOverlap(overlap);
+            transaction.onRollback(() -> removeOverlap(overlap));
+            transaction.insert(createKey(overlap), overlap);
         }
     }
 
     void onHoldResolved(Hold hold, Transaction transaction) {
-        if (isSharing(hold)) {
-            onAllocationReleased(hold.getReplacement().getReplacedSeq(), transaction);
+        for (int i = 0; i < hold.getOverlapsCount(); i++) {
+            Overlap overlap = hold.getOverlaps(i);
+            if (overlaps.contains(overlap.getAllocationSeq(), overlap.getHoldSeq())) {
+                deleteOverlap(overlap, transaction);
+            }
         }
     }
 
-    void onAllocationReleased(long allocationSeq, Transaction transaction) {
-        Hold hold = holdsByReplacedSeq.get(allocationSeq);
-        if (hold != null) {
-            setSharing(hold, false);
-            transaction.onRollback(() -> setSharing(hold, true));
-            transaction.delete(Table.OVERLAP.createKey(allocationSeq));
+    void onAllocationFreed(long allocationSeq, Transaction transaction) {
+        if (overlaps.containsRow(allocationSeq)) {
+            List.copyOf(overlaps.row(allocationSeq).values()).forEach(overlap -> deleteOverlap(overlap, transaction));
         }
     }
 
-    private void setSharing(Hold hold, boolean sharing) {
-        Replacement replacement = hold.getReplacement();
-        holdsByReplacedSeq.compute(replacement.getReplacedSeq(), (_, _) -> sharing ? hold : null);
-        links.addLoad(replacement.getOverlap(), sharing ? -1 : 1, 0);
+    private void deleteOverlap(Overlap overlap, Transaction transaction) {
+        removeOverlap(overlap);
+        transaction.onRollback(() -> addOverlap(overlap));
+        transaction.delete(createKey(overlap));
+    }
+
+    private void addOverlap(Overlap overlap) {
+        overlaps.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
+        addLoads(overlap, -1);
+    }
+
+    private void removeOverlap(Overlap overlap) {
+        overlaps.remove(overlap.getAllocationSeq(), overlap.getHoldSeq());
+        addLoads(overlap, 1);
+    }
+
+    private void addLoads(Overlap overlap, int sign) {
+        overlap.getLoadsList().forEach(load -> links.addLoad(load, sign, 0));
+    }
+
+    private static ByteString createKey(Overlap overlap) {
+        return Table.OVERLAP
+                .createKey(overlap.getAllocationSeq())
+                .concat(ByteString.copyFrom(Longs.toByteArray(overlap.getHoldSeq())));
     }
 }

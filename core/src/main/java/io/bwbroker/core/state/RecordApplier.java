@@ -38,6 +38,7 @@ record RecordApplier(
             case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
+            case FREED_SEGMENT -> applyFreedSegment(record.getFreedSegment(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
@@ -144,18 +145,29 @@ record RecordApplier(
 
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
-        loads.applyTransition(hold, Transition.RELEASE, transaction);
-        loads.overlaps.onAllocationReleased(hold.getDecision().getSeq(), transaction);
+        if (!release.getSegment().getAllocationFreed()) {
+            freeAllocation(hold, transaction);
+        }
         witnesses.addRelease(release.getSegment(), transaction);
-        events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         if (release.hasCredit()) {
             ledger.appendCredit(release, transaction);
         } else {
             transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
         }
+        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+    }
+
+    private void applyFreedSegment(Segment segment, Transaction transaction) {
+        freeAllocation(segment.getHold(), transaction);
+        transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
+    }
+
+    private void freeAllocation(Hold hold, Transaction transaction) {
+        loads.applyTransition(hold, Transition.RELEASE, transaction);
+        loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), transaction);
+        events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         transaction.delete(StoreKeys.createAllocationKey(
                 hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
-        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
     }
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {

@@ -15,6 +15,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
@@ -68,7 +69,6 @@ public final class DomainModel {
     void apply(Write write, long pastEndS) {
         ByteString key = write.key();
         switch (write.value()) {
-            case Hold hold when key.startsWith(Table.OVERLAP.getFirstKey()) -> {}
             case null -> {
                 holds.remove(key);
                 allocations.remove(key);
@@ -140,6 +140,7 @@ public final class DomainModel {
         holds.put(key, hold);
         heldAttempts.add(hold.getAttempt());
         Allocation allocation = hold.getAllocation();
+        checkOverlaps(hold);
         checkCapacity(allocation.getLinksList());
         verify(
                 allocation.getLinksList().stream()
@@ -182,7 +183,10 @@ public final class DomainModel {
         Attempt attempt = Envelope.parseAttempt(attemptKey);
         verify(
                 previous == null
-                        || (previous.hasHold() && !previous.hasReleasedAtS() && segment.hasReleasedAtS())
+                        || (previous.hasHold()
+                                && !previous.hasReleasedAtS()
+                                && (segment.hasReleasedAtS()
+                                        || (segment.getAllocationFreed() && !previous.getAllocationFreed())))
                         || (previous.getCreditPending() && previous.getReleasedAtS() == segment.getReleasedAtS()),
                 "%s replaces the tombstone %s with %s",
                 id,
@@ -245,23 +249,58 @@ public final class DomainModel {
         }
     }
 
-    /** A hold and the allocation that it replaces count as the larger of the two, so their minimum is subtracted. */
+    /** The load that a hold has borrowed counts once, so it is subtracted while its lender is allocated. */
     private Stream<Allocation> listLoad(Hold hold) {
-        Allocation own = hold.getAllocation();
-        Allocation old = findReplaced(hold.getContext().getReplacedAttempt());
-        if (old == null || !hold.getReplacement().hasOverlap()) {
-            return Stream.of(own);
+        return Stream.concat(
+                Stream.of(hold.getAllocation()),
+                hold.getOverlapsList().stream()
+                        .filter(overlap -> findReplaced(overlap.getAttempt()) != null)
+                        .flatMap(overlap -> overlap.getLoadsList().stream())
+                        .map(load -> load.toBuilder().setMbps(-load.getMbps()).build()));
+    }
+
+    /** A hold borrows only from the allocations that it names, at most its own load, and no load that is already lent. */
+    private void checkOverlaps(Hold hold) {
+        checkCovers(hold.getAllocation(), hold.getOverlapsList().stream());
+        for (Overlap overlap : hold.getOverlapsList()) {
+            ByteString lenderKey = overlap.getAttempt();
+            verify(
+                    findReplaced(lenderKey) != null
+                            && (hold.getContext().getReplacedAttempt().equals(lenderKey)
+                                    || hold.getContext().getSiblings().getLendersList().stream()
+                                            .anyMatch(lender ->
+                                                    lender.getAttempt().equals(lenderKey))),
+                    "%s has no right to the overlaps of %s",
+                    id,
+                    hold);
+            checkCovers(
+                    findReplaced(lenderKey),
+                    holds.values().stream()
+                            .flatMap(other -> other.getOverlapsList().stream())
+                            .filter(other -> other.getAttempt().equals(lenderKey)));
         }
-        return Stream.of(
-                own,
-                Allocation.newBuilder()
-                        .addAllLinks(own.getLinksList().stream()
-                                .filter(old.getLinksList()::contains)
-                                .toList())
-                        .setMbps(-Math.min(own.getMbps(), old.getMbps()))
-                        .setStartS(Math.max(own.getStartS(), old.getStartS()))
-                        .setEndS(Math.min(own.getEndS(), old.getEndS()))
-                        .build());
+    }
+
+    private void checkCovers(Allocation allocation, Stream<Overlap> overlaps) {
+        List<Allocation> loads =
+                overlaps.flatMap(overlap -> overlap.getLoadsList().stream()).toList();
+        for (Allocation load : loads) {
+            long sumMbps = loads.stream()
+                    .filter(other -> other.getLinksList().equals(load.getLinksList())
+                            && other.getStartS() <= load.getStartS()
+                            && load.getStartS() < other.getEndS())
+                    .mapToLong(Allocation::getMbps)
+                    .sum();
+            verify(
+                    load.getLinksCount() == 1
+                            && allocation.getLinksList().contains(load.getLinks(0))
+                            && allocation.getStartS() <= load.getStartS()
+                            && load.getEndS() <= allocation.getEndS()
+                            && sumMbps <= allocation.getMbps(),
+                    "the borrowed loads %s exceed %s",
+                    loads,
+                    allocation);
+        }
     }
 
     private Allocation findReplaced(ByteString attemptKey) {

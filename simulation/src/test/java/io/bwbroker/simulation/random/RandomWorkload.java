@@ -16,6 +16,8 @@ import io.bwbroker.proto.Terms;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.check.DomainModel;
+import io.bwbroker.simulation.check.FederationModel;
 import io.bwbroker.simulation.check.Outcomes;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -23,6 +25,7 @@ import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +39,14 @@ final class RandomWorkload {
     private record GroupCall(String originId, String groupId, Map<String, ReservationRequest> requests) {}
 
     private static final long HOUR_S = 3_600;
+    private static final int MAX_REVISED_COUNT = 5;
 
     private final Federation federation;
     private final FederationSpec spec;
     private final Scheduler scheduler;
     private final Random random;
     private final CheckedClient client;
+    private final FederationModel model;
     private final List<Setup> setups = new ArrayList<>();
     private final List<GroupCall> groups = new ArrayList<>();
 
@@ -51,6 +56,7 @@ final class RandomWorkload {
         this.scheduler = federation.getScheduler();
         this.random = scheduler.getRandom();
         this.client = checked.client();
+        this.model = checked.model();
     }
 
     /** Replaces a recent reservation, or books or repeats a group. */
@@ -60,10 +66,13 @@ final class RandomWorkload {
         }
         Setup setup = setups.get(setups.size() - (int) scheduler.drawDurationUs(1, setups.size() + 1L));
         if (random.nextBoolean()) {
-            startSetup(setup.originId, createReplacement(setup));
+            startSetup(setup.originId, createReplacement(setup.requestId));
             return;
         }
-        if (groups.isEmpty() || random.nextInt(4) > 0) {
+        GroupCall revision = random.nextBoolean() ? createRevision() : null;
+        if (revision != null) {
+            groups.add(revision);
+        } else if (groups.isEmpty() || random.nextInt(4) > 0) {
             String groupId = "g" + groups.size();
             Map<String, ReservationRequest> requests = new LinkedHashMap<>();
             for (int index = random.nextInt(4); index >= 0; index--) {
@@ -71,7 +80,7 @@ final class RandomWorkload {
                         groupId + "-" + index, createRequest(setup.originId).build());
             }
             if (random.nextInt(3) == 0) {
-                requests.put(groupId + "-new", createReplacement(setup));
+                requests.put(groupId + "-new", createReplacement(setup.requestId));
             }
             if (random.nextInt(3) == 0) {
                 requests.put(
@@ -85,6 +94,43 @@ final class RandomWorkload {
         }
         GroupCall group = groups.getLast();
         callNodes(group.originId, node -> client.reserveGroup(node, group.groupId, group.requests));
+    }
+
+    /**
+     * Returns a group that changes the confirmed reservations of one origin, or null if no origin has two. Many members take the
+     * bandwidth and the interval of a sibling's old reservation, so they need its room.
+     */
+    private GroupCall createRevision() {
+        DomainModel origin = model.getDomains().stream()
+                .max(Comparator.comparingInt(domain -> listConfirmed(domain).size()))
+                .orElseThrow();
+        List<Reservation> olds = listConfirmed(origin);
+        if (olds.size() < 2) {
+            return null;
+        }
+        String groupId = "g" + groups.size();
+        Map<String, ReservationRequest> requests = new LinkedHashMap<>();
+        for (Reservation old : olds) {
+            ReservationRequest.Builder request = createReplacement(old.getRequestId()).toBuilder();
+            if (random.nextInt(3) > 0) {
+                Reservation other = scheduler.drawElement(olds);
+                request.setMbps(other.getMbps())
+                        .setStartS(other.getStartS())
+                        .setDurationS(other.getEndS() - other.getStartS());
+            }
+            requests.put(groupId + "-" + requests.size(), request.build());
+        }
+        if (random.nextInt(3) == 0) {
+            requests.put(groupId + "-new", createRequest(origin.getId()).build());
+        }
+        return new GroupCall(origin.getId(), groupId, requests);
+    }
+
+    private static List<Reservation> listConfirmed(DomainModel origin) {
+        return origin.getReservations().values().stream()
+                .filter(reservation -> reservation.getPhase() == Reservation.Phase.CONFIRMED)
+                .limit(MAX_REVISED_COUNT)
+                .toList();
     }
 
     /** Declares or withdraws an outage, or terminates a reservation. */
@@ -125,8 +171,8 @@ final class RandomWorkload {
         }
     }
 
-    private ReservationRequest createReplacement(Setup old) {
-        ReservationRequest.Builder request = ReservationRequest.newBuilder().setReplaces(old.requestId);
+    private ReservationRequest createReplacement(String oldId) {
+        ReservationRequest.Builder request = ReservationRequest.newBuilder().setReplaces(oldId);
         if (random.nextBoolean()) {
             request.setMbps(1_000L * random.nextInt(2, 9));
         }

@@ -2,25 +2,24 @@ package io.bwbroker.core.model.calendar;
 
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Alternatives;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The room on one link for a request, for which {@code ignoredMbps} from {@code ignoredStartS} to {@code ignoredEndS} count
- * as free: the load of the reservation that it replaces.
- */
-public record LinkRoom(LinkCalendar calendar, long ignoredStartS, long ignoredEndS, long ignoredMbps) {
+/** The room on one link for a request, for which some load counts as free, such as that of the reservation that it replaces. */
+public final class LinkRoom {
     /** Bounds the work of one search. Its result is then a start before which nothing fits, and the caller asks again. */
     private static final int MAX_SEARCH_STEPS = 32;
 
-    /** {@code ignored} counts only if it occupies {@code linkId}. */
-    public static LinkRoom create(LinkCalendar calendar, String linkId, @Nullable Allocation ignored) {
-        return ignored == null || !ignored.getLinksList().contains(linkId)
-                ? new LinkRoom(calendar, 0, 0, 0)
-                : new LinkRoom(calendar, ignored.getStartS(), ignored.getEndS(), ignored.getMbps());
+    private final LinkCalendar calendar;
+    private final LoadSum ignored;
+
+    /** Only the {@code ignored} allocations that occupy {@code linkId} count. */
+    public LinkRoom(LinkCalendar calendar, String linkId, List<Allocation> ignored) {
+        this.calendar = calendar;
+        this.ignored = LoadSum.create(linkId, ignored);
     }
 
     public long getFreeMbps(long startS, long endS) {
@@ -72,7 +71,9 @@ public record LinkRoom(LinkCalendar calendar, long ignoredStartS, long ignoredEn
     }
 
     private OptionalLong findNextChangeS(long timeS, int step) {
-        return LongStream.concat(calendar.listNearestChangesS(timeS, step), LongStream.of(ignoredStartS, ignoredEndS))
+        return LongStream.concat(
+                        calendar.listNearestChangesS(timeS, step),
+                        ignored.mbpsByStartS().keySet().stream().mapToLong(Long::longValue))
                 .filter(changeS -> Long.compare(changeS, timeS) == step)
                 .reduce(step > 0 ? Math::min : Math::max);
     }
@@ -92,15 +93,13 @@ public record LinkRoom(LinkCalendar calendar, long ignoredStartS, long ignoredEn
     }
 
     private long getMinimumMbps(LongBinaryOperator remainingMbps, long startS, long endS) {
-        long overlapStartS = Math.clamp(ignoredStartS, startS, endS);
-        long overlapEndS = Math.clamp(ignoredEndS, startS, endS);
-        if (overlapStartS >= overlapEndS) {
-            return remainingMbps.applyAsLong(startS, endS);
+        long minimumMbps = Long.MAX_VALUE;
+        long periodStartS = startS;
+        for (long periodEndS : ignored.listPeriodEndsS(startS, endS)) {
+            minimumMbps = Math.min(
+                    minimumMbps, remainingMbps.applyAsLong(periodStartS, periodEndS) + ignored.getMbps(periodStartS));
+            periodStartS = periodEndS;
         }
-        long minimumMbps = remainingMbps.applyAsLong(overlapStartS, overlapEndS) + ignoredMbps;
-        if (startS < overlapStartS) {
-            minimumMbps = Math.min(minimumMbps, remainingMbps.applyAsLong(startS, overlapStartS));
-        }
-        return overlapEndS < endS ? Math.min(minimumMbps, remainingMbps.applyAsLong(overlapEndS, endS)) : minimumMbps;
+        return minimumMbps;
     }
 }

@@ -64,7 +64,7 @@ public final class StoreKeys {
         TERMINATION('x'),
         /** {@code Document} by name. */
         DOCUMENT('u'),
-        /** {@code Hold} by the seq of the allocation that it replaces, while the two share load. */
+        /** {@code Overlap} by the seqs of its allocation and its hold, while both exist. */
         OVERLAP('v'),
         /** {@code Witness} by neighbour, kind and position in a ring. */
         WITNESS('w');

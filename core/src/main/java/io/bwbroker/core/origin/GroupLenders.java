@@ -1,0 +1,122 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.calendar.LoadBorrower;
+import io.bwbroker.core.signalling.ReplacementProofs;
+import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Lender;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Siblings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The reservations that a group replaces, whose load counts as free for all of its members. A context has no room for all of them,
+ * so the origin repeats the domains' calculation of what each hold borrows, and names those that have load left to lend.
+ */
+final class GroupLenders {
+    /** A domain's result differs from the origin's while it has holds of aborted attempts, so a few more lenders are named. */
+    private static final int MAX_SPARE_COUNT = 16;
+    /** The length prefix of {@code AttemptContext.siblings} grows with the lenders. */
+    private static final int LENGTH_PREFIX_BYTES = 2;
+
+    /** {@code load} has all links of the path. {@code lentLoads} is what the held members have borrowed of it. */
+    private record Replaced(String successorId, Segment segment, Allocation load, List<Allocation> lentLoads) {}
+
+    private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
+
+    GroupLenders(Coordinator coordinator, List<Reservation> members) {
+        for (Reservation member : members) {
+            Segment segment = member.getRequest().hasReplaces()
+                    ? coordinator.getResolver().findReplacedSegment(member)
+                    : null;
+            if (segment != null) {
+                LocalAttempt old = LocalAttempt.parseStored(
+                        segment.getHold().getAttempt(), coordinator.getState().getDomainId());
+                replacedByAttempt.put(
+                        old.key(),
+                        new Replaced(member.getRequestId(), segment, createLoad(old.attempt()), new ArrayList<>()));
+            }
+        }
+    }
+
+    /** Returns whether another member replaces a reservation that occupies {@code linkId} during the interval of {@code member}. */
+    boolean hasLenderOnLink(Reservation member, String linkId) {
+        return streamLenders(member.getRequestId(), member.getStartS(), member.getEndS())
+                .anyMatch(replaced -> replaced.load.getLinksList().contains(linkId));
+    }
+
+    /** Returns {@code local} with as many lenders as it needs and its context has room for. */
+    LocalAttempt addLenders(LocalAttempt local) {
+        Allocation load = createLoad(local.attempt());
+        LoadBorrower borrower = new LoadBorrower(load);
+        Replaced own = replacedByAttempt.get(local.context().getReplacedAttempt());
+        if (own != null) {
+            borrower.borrowLoads(own.load, own.lentLoads);
+        }
+        List<Replaced> needed = new ArrayList<>();
+        List<Replaced> spare = new ArrayList<>();
+        streamLenders(local.attempt().getRequestId(), load.getStartS(), load.getEndS())
+                .filter(replaced -> !Collections.disjoint(replaced.load.getLinksList(), load.getLinksList()))
+                .forEach(replaced -> (borrower.borrowLoads(replaced.load, replaced.lentLoads)
+                                        .isEmpty()
+                                ? spare
+                                : needed)
+                        .add(replaced));
+        AttemptContext.Builder context = local.context().toBuilder();
+        int byteCount = local.context().getSerializedSize() + LENGTH_PREFIX_BYTES;
+        for (Replaced replaced : Stream.concat(needed.stream(), spare.stream().limit(MAX_SPARE_COUNT))
+                .toList()) {
+            Lender lender = ReplacementProofs.createLender(replaced.segment, local.key());
+            byteCount += CodedOutputStream.computeMessageSize(Siblings.LENDERS_FIELD_NUMBER, lender);
+            if (byteCount > SignalValidator.MAX_CONTEXT_BYTES) {
+                break;
+            }
+            context.getSiblingsBuilder().addLenders(lender);
+        }
+        return local.withContext(context.build());
+    }
+
+    /** Records what {@code local}, for which every domain has voted, has borrowed. */
+    void recordHold(LocalAttempt local) {
+        LoadBorrower borrower = new LoadBorrower(createLoad(local.attempt()));
+        Stream.concat(
+                        Stream.of(local.context().getReplacedAttempt()),
+                        local.context().getSiblings().getLendersList().stream().map(Lender::getAttempt))
+                .flatMap(attempt -> Stream.ofNullable(replacedByAttempt.get(attempt)))
+                .forEach(
+                        replaced -> replaced.lentLoads.addAll(borrower.borrowLoads(replaced.load, replaced.lentLoads)));
+    }
+
+    void clearHolds() {
+        replacedByAttempt.values().forEach(replaced -> replaced.lentLoads.clear());
+    }
+
+    private Stream<Replaced> streamLenders(String requestId, long startS, long endS) {
+        return replacedByAttempt.values().stream()
+                .filter(replaced -> !replaced.successorId.equals(requestId)
+                        && replaced.load.getStartS() < endS
+                        && startS < replaced.load.getEndS());
+    }
+
+    private static Allocation createLoad(Attempt attempt) {
+        return Allocation.newBuilder()
+                .addLinks(attempt.getSource())
+                .addAllLinks(attempt.getLinksList())
+                .addLinks(attempt.getDestination())
+                .setMbps(attempt.getMbps())
+                .setStartS(attempt.getStartS())
+                .setEndS(attempt.getEndS())
+                .build();
+    }
+}
