@@ -1,7 +1,7 @@
 package io.bwbroker.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.bwbroker.client.Transport.Call;
+import io.bwbroker.client.Transport.HttpCall;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +57,7 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Returns the credits that releasing a confirmed reservation would give now. */
     public Refund getRefund(String requestId) {
-        return send(Call.get(createPath(requestId) + "/refund"), Refund.class);
+        return send(HttpCall.get(createPath(requestId) + "/refund"), Refund.class);
     }
 
     /** Reserves {@code duration} after {@code extendedRequestId} or its latest extension, as {@code requestId}. */
@@ -78,7 +78,7 @@ public final class BrokerClient implements AutoCloseable {
     public Reservation release(String requestId) {
         HttpResponse<byte[]> response;
         try {
-            response = transport.send(new Call("DELETE", createPath(requestId), null, true));
+            response = transport.send(new HttpCall("DELETE", createPath(requestId), null, true));
         } catch (OutcomeUnknownException failure) {
             throw explainSlowRelease(requestId, failure);
         }
@@ -89,7 +89,7 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     public Quote quote(ReservationRequest request) {
-        return send(new Call("POST", "/v1/quotes", request, true), Quote.class);
+        return send(new HttpCall("POST", "/v1/quotes", request, true), Quote.class);
     }
 
     /** Returns up to {@code limit} reservations after the cursor {@code after}, which is null for the first page. */
@@ -103,7 +103,7 @@ public final class BrokerClient implements AutoCloseable {
                 .properties()
                 .forEach(field -> path.append("&" + field.getKey() + "="
                         + Transport.encode(field.getValue().asText())));
-        return send(Call.get(path.toString()), ReservationPage.class);
+        return send(HttpCall.get(path.toString()), ReservationPage.class);
     }
 
     /** Returns all matching reservations. Pages are fetched as the stream is consumed. */
@@ -120,7 +120,7 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     public Directory getDirectory() {
-        return send(Call.get("/v1/directory"), Directory.class);
+        return send(HttpCall.get("/v1/directory"), Directory.class);
     }
 
     public CompletableFuture<Reservation> reserveAsync(String requestId, ReservationRequest request) {
@@ -165,7 +165,7 @@ public final class BrokerClient implements AutoCloseable {
         return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
     }
 
-    private <T> T send(Call call, Class<T> responseType) {
+    private <T> T send(HttpCall call, Class<T> responseType) {
         return Json.read(transport.requireSuccess(transport.send(call)), responseType);
     }
 
@@ -190,13 +190,13 @@ public final class BrokerClient implements AutoCloseable {
     }
 
     private <T> T put(String path, Object body, Class<T> responseType) {
-        HttpResponse<byte[]> response = transport.send(new Call("PUT", path, body, true));
+        HttpResponse<byte[]> response = transport.send(new HttpCall("PUT", path, body, true));
         return Json.read(
                 response.statusCode() == 409 ? response.body() : transport.requireSuccess(response), responseType);
     }
 
     private <T> Optional<T> find(String path, Class<T> responseType) {
-        HttpResponse<byte[]> response = transport.send(Call.get(path));
+        HttpResponse<byte[]> response = transport.send(HttpCall.get(path));
         return response.statusCode() == 404
                 ? Optional.empty()
                 : Optional.of(Json.read(transport.requireSuccess(response), responseType));

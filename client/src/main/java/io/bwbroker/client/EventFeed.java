@@ -1,7 +1,7 @@
 package io.bwbroker.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.client.Transport.Call;
+import io.bwbroker.client.Transport.HttpCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,7 +72,8 @@ public final class EventFeed<T> {
 
     private Page<T> fetchPage(long afterSeq, long waitS) {
         JsonNode page = Json.read(
-                transport.requireSuccess(transport.send(Call.get(path + "?after=" + afterSeq + "&wait_s=" + waitS))),
+                transport.requireSuccess(
+                        transport.send(HttpCall.get(path + "?after=" + afterSeq + "&wait_s=" + waitS))),
                 JsonNode.class);
         return new Page<>(
                 page.path("events")

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.bwbroker.client.Transport.Call;
+import io.bwbroker.client.Transport.HttpCall;
 import java.io.BufferedReader;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -110,7 +110,7 @@ public final class OperatorClient implements AutoCloseable {
     /** Streams the listing at {@code path}. A listing that breaks off throws {@link BrokerException}. */
     public <T> void forEachLine(String path, Class<T> lineType, Consumer<T> consumer) {
         HttpResponse<Object> response = transport.send(
-                Call.get(path),
+                HttpCall.get(path),
                 head -> head.statusCode() == 200
                         ? BodySubscribers.mapping(BodySubscribers.ofInputStream(), body -> body)
                         : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> body));
@@ -136,13 +136,13 @@ public final class OperatorClient implements AutoCloseable {
      */
     public JsonNode call(String method, String path, @Nullable Object body) {
         byte[] response =
-                transport.requireSuccess(transport.send(new Call(method, path, body, !method.equals("POST"))));
+                transport.requireSuccess(transport.send(new HttpCall(method, path, body, !method.equals("POST"))));
         return response.length == 0 ? Json.MAPPER.missingNode() : Json.read(response, JsonNode.class);
     }
 
     /** Ends a reservation that crosses this domain, and returns once every domain has. It can be repeated. */
     public void terminateReservation(String reservationId, String reason) {
-        transport.requireSuccess(transport.send(new Call(
+        transport.requireSuccess(transport.send(new HttpCall(
                 "POST", "/v1/domain/terminations", Map.of("reservation_id", reservationId, "reason", reason), true)));
     }
 
@@ -151,7 +151,7 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public Directory getDirectory() {
-        return Json.read(transport.requireSuccess(transport.send(Call.get("/v1/directory"))), Directory.class);
+        return Json.read(transport.requireSuccess(transport.send(HttpCall.get("/v1/directory"))), Directory.class);
     }
 
     /** Asks the one node {@code nodeUrl}, without a retry. It works with any token. */

@@ -29,16 +29,16 @@ final class Transport implements AutoCloseable {
     private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
     /** A call that is not {@code idempotent} is never repeated once a node may have acted on it. */
-    record Call(String method, String path, @Nullable Object body, boolean idempotent) {
-        Call {
+    record HttpCall(String method, String path, @Nullable Object body, boolean idempotent) {
+        HttpCall {
             // Any other reference could resolve to another host, which would receive the token.
             if (!path.startsWith("/") || path.startsWith("//")) {
                 throw new IllegalArgumentException("path must start with one slash, but is " + path);
             }
         }
 
-        static Call get(String path) {
-            return new Call("GET", path, null, true);
+        static HttpCall get(String path) {
+            return new HttpCall("GET", path, null, true);
         }
     }
 
@@ -77,12 +77,12 @@ final class Transport implements AutoCloseable {
         return answered;
     }
 
-    HttpResponse<byte[]> send(Call call) {
+    HttpResponse<byte[]> send(HttpCall call) {
         return send(call, BodyHandlers.ofByteArray());
     }
 
     /** Returns the first response whose status is not 202, 429 or 5xx. */
-    <T> HttpResponse<T> send(Call call, BodyHandler<T> handler) {
+    <T> HttpResponse<T> send(HttpCall call, BodyHandler<T> handler) {
         try {
             return sendWithRetries(call, handler);
         } catch (InterruptedException interruption) {
@@ -99,7 +99,7 @@ final class Transport implements AutoCloseable {
         NodeConnection node = nodes.get(index);
         try {
             return requireSuccess(node.send(
-                    createRequest(node, Call.get(path)),
+                    createRequest(node, HttpCall.get(path)),
                     BodyHandlers.ofByteArray(),
                     RESPONSE_TIMEOUT,
                     RESPONSE_TIMEOUT));
@@ -131,7 +131,7 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    private <T> HttpResponse<T> sendWithRetries(Call call, BodyHandler<T> handler) throws InterruptedException {
+    private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler) throws InterruptedException {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + timeout.toNanos();
         // It doubles after each timeout, so that a call still finishes on a slow network or machine.
@@ -209,7 +209,7 @@ final class Transport implements AutoCloseable {
         return httpClient;
     }
 
-    private HttpRequest createRequest(NodeConnection node, Call call) {
+    private HttpRequest createRequest(NodeConnection node, HttpCall call) {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(node.getUrl().resolve(call.path())).header("Authorization", authorization);
         Object body = call.body();

@@ -4,8 +4,8 @@ import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.LinkLoad;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadCall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -50,7 +50,7 @@ final class DomainClockFaults {
         shiftClocks(run, origin, Duration.ofHours(-6));
         Thread.sleep(ProcessFaults.FAULT_DURATION);
         Answer answer = run.openClient(ScenarioRun.RETRY_POLICY)
-                .sendCall(Call.createReservation(origin, FeedGenerator.createRequestIdPrefix() + "skewed", body))
+                .sendCall(LoadCall.createReservation(origin, FeedGenerator.createRequestIdPrefix() + "skewed", body))
                 .join();
         run.requireCondition(
                 answer.isRefused()

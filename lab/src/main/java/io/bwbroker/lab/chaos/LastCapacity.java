@@ -4,8 +4,8 @@ import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.client.Json;
 import io.bwbroker.lab.cluster.FederationWarmUp;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadCall;
 import io.bwbroker.lab.load.LoadClient;
 import io.bwbroker.lab.topology.TopologyGenerator;
 import io.bwbroker.proto.Pricing;
@@ -42,7 +42,7 @@ final class LastCapacity {
     private long falseRefusalCount;
     private long soldMbps;
 
-    private record Request(Call call, List<String> path, long mbps) {}
+    private record Request(LoadCall call, List<String> path, long mbps) {}
 
     LastCapacity(ScenarioRun run) {
         this.run = run;
@@ -101,7 +101,7 @@ final class LastCapacity {
     private long runRound(LoadClient client, Instant start) {
         List<Request> requests =
                 Stream.generate(() -> createRequest(start)).limit(REQUEST_COUNT).toList();
-        List<Call> calls = requests.stream().map(Request::call).toList();
+        List<LoadCall> calls = requests.stream().map(Request::call).toList();
         long startNanos = System.nanoTime();
         List<Answer> answers = client.sendCalls(calls);
         long durationMs = Polling.measureElapsedMs(startNanos);
@@ -150,6 +150,6 @@ final class LastCapacity {
                 "duration_s",
                 WINDOW_LENGTH.toSeconds()));
         String requestId = FeedGenerator.createRequestIdPrefix() + "race";
-        return new Request(Call.createReservation(formatId("d", origin), requestId, body), path, mbps);
+        return new Request(LoadCall.createReservation(formatId("d", origin), requestId, body), path, mbps);
     }
 }

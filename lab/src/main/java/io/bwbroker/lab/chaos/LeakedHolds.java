@@ -6,8 +6,8 @@ import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient.LinkLoad;
 import io.bwbroker.lab.chaos.TrafficProfile.Route;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadCall;
 import io.bwbroker.lab.load.LoadClient;
 import io.bwbroker.lab.topology.Workload;
 import java.io.IOException;
@@ -103,7 +103,7 @@ final class LeakedHolds {
     /** Requests {@code totalMbps} on the route in feeds of the largest size, and returns the Mbps confirmed. */
     private long bookRoute(long totalMbps) {
         String requestIdPrefix = FeedGenerator.createRequestIdPrefix();
-        List<Call> calls = new ArrayList<>();
+        List<LoadCall> calls = new ArrayList<>();
         for (long remainingMbps = totalMbps; remainingMbps > 0; remainingMbps -= Workload.MAX_MBPS) {
             String body = Json.write(Map.of(
                     "source", route.source(),
@@ -111,7 +111,7 @@ final class LeakedHolds {
                     "path", route.links(),
                     "mbps", Math.min(remainingMbps, Workload.MAX_MBPS),
                     "duration_s", Workload.MIN_DURATION_S));
-            calls.add(Call.createReservation(route.domains().getFirst(), requestIdPrefix + calls.size(), body));
+            calls.add(LoadCall.createReservation(route.domains().getFirst(), requestIdPrefix + calls.size(), body));
         }
         return Lists.partition(calls, MAX_OPEN_CALLS).stream()
                 .flatMap(batch -> client.sendCalls(batch).stream())

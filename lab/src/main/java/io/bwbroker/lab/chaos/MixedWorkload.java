@@ -3,8 +3,8 @@ package io.bwbroker.lab.chaos;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadCall;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * New feeds, mixed with about 4% each of extensions, diverse paths, releases, quotes, repeated PUTs and GETs.
  * Thread-safe.
  */
-final class MixedWorkload implements Supplier<Call> {
+final class MixedWorkload implements Supplier<LoadCall> {
     /** The refusals that a fault causes. */
     static final Set<String> FAULT_REASONS = Set.of("unreachable", "timeout");
 
@@ -34,10 +34,10 @@ final class MixedWorkload implements Supplier<Call> {
     private final SplittableRandom random;
     private final TrafficProfile profile = new TrafficProfile();
     private final String requestIdPrefix = FeedGenerator.createRequestIdPrefix();
-    private final Map<Call, Instant> openFeeds = new HashMap<>();
-    private final List<Call> decidedFeeds = new ArrayList<>();
+    private final Map<LoadCall, Instant> openFeeds = new HashMap<>();
+    private final List<LoadCall> decidedFeeds = new ArrayList<>();
     /** Each is extended, protected or released at most once, so that those calls do not invalidate each other. */
-    private final Deque<Call> unusedConfirmedFeeds = new ArrayDeque<>();
+    private final Deque<LoadCall> unusedConfirmedFeeds = new ArrayDeque<>();
 
     private boolean omitsDiversePaths;
     private long derivedCount;
@@ -51,29 +51,29 @@ final class MixedWorkload implements Supplier<Call> {
     }
 
     @Override
-    public synchronized Call get() {
+    public synchronized LoadCall get() {
         int choice = unusedConfirmedFeeds.isEmpty() ? NEW_FEED_CHOICE : random.nextInt(CHOICE_COUNT);
         return switch (choice == DIVERSE_PATH_CHOICE && omitsDiversePaths ? NEW_FEED_CHOICE : choice) {
             case 0 -> {
-                Call base = unusedConfirmedFeeds.removeLast();
+                LoadCall base = unusedConfirmedFeeds.removeLast();
                 yield deriveCall(base, "{\"extends\":\"" + base.requestId() + "\",\"duration_s\":1800}");
             }
             case DIVERSE_PATH_CHOICE -> {
-                Call base = unusedConfirmedFeeds.removeLast();
+                LoadCall base = unusedConfirmedFeeds.removeLast();
                 yield deriveCall(
                         base,
                         "{\"diverse_from\":\"" + base.requestId() + "\","
                                 + base.body().substring(1));
             }
-            case 2 -> unusedConfirmedFeeds.removeLast().withKind(Call.Kind.RELEASE);
+            case 2 -> unusedConfirmedFeeds.removeLast().withKind(LoadCall.Kind.RELEASE);
             case 3 -> {
-                Call feed = feeds.get();
-                yield new Call(Call.Kind.QUOTE, feed.domain(), "", feed.body());
+                LoadCall feed = feeds.get();
+                yield new LoadCall(LoadCall.Kind.QUOTE, feed.domain(), "", feed.body());
             }
             case 4 -> drawDecidedFeed();
-            case 5 -> drawDecidedFeed().withKind(Call.Kind.GET);
+            case 5 -> drawDecidedFeed().withKind(LoadCall.Kind.GET);
             default -> {
-                Call feed = feeds.get();
+                LoadCall feed = feeds.get();
                 openFeeds.put(feed, Instant.now());
                 yield feed;
             }
@@ -84,13 +84,13 @@ final class MixedWorkload implements Supplier<Call> {
         omitsDiversePaths = true;
     }
 
-    private Call deriveCall(Call base, String body) {
+    private LoadCall deriveCall(LoadCall base, String body) {
         derivedCount++;
-        return Call.createReservation(base.domain(), requestIdPrefix + derivedCount, body);
+        return LoadCall.createReservation(base.domain(), requestIdPrefix + derivedCount, body);
     }
 
     /** Prefers the latest feeds, which a failover is most likely to lose. */
-    private Call drawDecidedFeed() {
+    private LoadCall drawDecidedFeed() {
         int age = (int) (Math.pow(random.nextDouble(), 4) * decidedFeeds.size());
         return decidedFeeds.get(decidedFeeds.size() - 1 - age);
     }
@@ -122,7 +122,7 @@ final class MixedWorkload implements Supplier<Call> {
     }
 
     /** Returns the new feeds of {@code origin} that have a final answer, oldest first. */
-    synchronized List<Call> listDecidedFeeds(String origin) {
+    synchronized List<LoadCall> listDecidedFeeds(String origin) {
         return decidedFeeds.stream()
                 .filter(feed -> feed.domain().equals(origin))
                 .toList();

@@ -4,8 +4,8 @@ import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.nodes.Federation;
-import io.bwbroker.lab.load.Call;
 import io.bwbroker.lab.load.FeedGenerator;
+import io.bwbroker.lab.load.LoadCall;
 import io.bwbroker.lab.load.LoadClient;
 import io.bwbroker.lab.load.LoadReport;
 import io.bwbroker.lab.load.LoadRun;
@@ -75,7 +75,7 @@ final class Overload {
         client = run.openClient(ScenarioRun.RETRY_POLICY);
         busiestOrigin = Stream.generate(createFeeds(false))
                 .limit(10_000)
-                .collect(Collectors.groupingBy(Call::domain, Collectors.counting()))
+                .collect(Collectors.groupingBy(LoadCall::domain, Collectors.counting()))
                 .entrySet()
                 .stream()
                 .max(Map.Entry.comparingByValue())
@@ -179,14 +179,17 @@ final class Overload {
                 .max(Comparator.comparingLong(domain ->
                         domain.sites().stream().filter(site -> !isSource(site)).count()))
                 .orElseThrow(() -> ScenarioException.createSkip("needs two domains"));
-        Supplier<Call> quoteFeeds = selectFeeds(carrier, true);
+        Supplier<LoadCall> quoteFeeds = selectFeeds(carrier, true);
         LoadClient quoteClient = run.openClient(ScenarioRun.RETRY_POLICY);
         run.faults.killNodes(carrier.nodes());
         for (int index = 0; index < QUOTE_CONCURRENCY; index++) {
             repeatQuote(
                     quoteClient,
-                    new Call(
-                            Call.Kind.QUOTE, busiestOrigin, "", quoteFeeds.get().body()));
+                    new LoadCall(
+                            LoadCall.Kind.QUOTE,
+                            busiestOrigin,
+                            "",
+                            quoteFeeds.get().body()));
         }
         Background secondCustomer = startSecondCustomer(selectFeeds(carrier, false));
         Thread.sleep(NORMAL_LOAD_DURATION);
@@ -195,12 +198,12 @@ final class Overload {
         run.healFaults();
     }
 
-    private static void repeatQuote(LoadClient quoteClient, Call quote) {
+    private static void repeatQuote(LoadClient quoteClient, LoadCall quote) {
         quoteClient.sendCall(quote, _ -> repeatQuote(quoteClient, quote));
     }
 
     /** Returns the feeds of the busiest origin that end in {@code carrier}, or those that do not. */
-    private Supplier<Call> selectFeeds(Domain carrier, boolean endInCarrier) {
+    private Supplier<LoadCall> selectFeeds(Domain carrier, boolean endInCarrier) {
         return Stream.generate(createFeeds(true))
                 .filter(call ->
                         carrier.sites().stream().anyMatch(site -> call.body().contains('"' + site + '"'))
@@ -226,7 +229,7 @@ final class Overload {
         return Math.round(checkReport("normal load", report).latency().p99Ms());
     }
 
-    private Background startSecondCustomer(Supplier<Call> feeds) throws InterruptedException {
+    private Background startSecondCustomer(Supplier<LoadCall> feeds) throws InterruptedException {
         return startLoad(createRun(secondClient, feeds), SECOND_CUSTOMER_RATE_PER_S);
     }
 
@@ -242,7 +245,7 @@ final class Overload {
         return new Background(load, run.startInBackground(load, ratePerS));
     }
 
-    private static LoadRun createRun(LoadClient sender, Supplier<Call> calls) {
+    private static LoadRun createRun(LoadClient sender, Supplier<LoadCall> calls) {
         return new LoadRun(sender, calls, _ -> {}, _ -> {});
     }
 

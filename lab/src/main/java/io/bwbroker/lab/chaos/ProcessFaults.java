@@ -8,7 +8,7 @@ import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.DomainEndpoint;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
+import io.bwbroker.lab.load.LoadCall;
 import io.bwbroker.lab.load.LoadClient;
 import io.bwbroker.lab.load.RetryPolicy;
 import java.io.IOException;
@@ -94,8 +94,8 @@ final class ProcessFaults {
                 "the new leader of " + origin + " decides requests",
                 () -> workload.listDecidedFeeds(origin).size() >= oldCount + 2 * DEPOSED_LEADER_FEED_COUNT);
         List<CompletableFuture<Answer>> answers = new ArrayList<>();
-        for (Call feed : workload.listDecidedFeeds(origin).reversed().subList(0, DEPOSED_LEADER_FEED_COUNT)) {
-            answers.add(directClient.sendCall(feed.withKind(Call.Kind.GET)));
+        for (LoadCall feed : workload.listDecidedFeeds(origin).reversed().subList(0, DEPOSED_LEADER_FEED_COUNT)) {
+            answers.add(directClient.sendCall(feed.withKind(LoadCall.Kind.GET)));
             answers.add(directClient.sendCall(feed));
         }
         run.healFaults();

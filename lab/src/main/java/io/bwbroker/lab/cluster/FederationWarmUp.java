@@ -3,7 +3,7 @@ package io.bwbroker.lab.cluster;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.nodes.LocalCluster;
-import io.bwbroker.lab.load.Call;
+import io.bwbroker.lab.load.LoadCall;
 import io.bwbroker.lab.load.LoadClient;
 import io.bwbroker.lab.load.RetryPolicy;
 import java.nio.file.Path;
@@ -50,17 +50,17 @@ public final class FederationWarmUp {
         try (LoadClient client = new LoadClient(new Connection(directory, customer.get()), POLICY, null)) {
             client.awaitConnections();
             for (int round = 0; round < ROUND_COUNT; round++) {
-                List<Call> calls = new ArrayList<>();
+                List<LoadCall> calls = new ArrayList<>();
                 for (ClusterManifest.Domain domain : manifest.domains()) {
                     // A quote is replicated only at its origin. The barrier of a read does the same for a transit
                     // domain.
-                    calls.add(new Call(Call.Kind.GET, domain.id(), "warm-up", ""));
+                    calls.add(new LoadCall(LoadCall.Kind.GET, domain.id(), "warm-up", ""));
                     for (int i = 0;
                             i < QUOTES_PER_SITE_DOMAIN && !domain.sites().isEmpty();
                             i++) {
                         String body = "{\"source\":\"" + domain.sites().getFirst() + "\",\"destination\":\""
                                 + sites.get(random.nextInt(sites.size())) + "\",\"mbps\":1,\"duration_s\":60}";
-                        calls.add(new Call(Call.Kind.QUOTE, domain.id(), "", body));
+                        calls.add(new LoadCall(LoadCall.Kind.QUOTE, domain.id(), "", body));
                     }
                 }
                 client.sendCalls(calls);

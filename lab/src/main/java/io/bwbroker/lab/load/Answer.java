@@ -11,7 +11,7 @@ import java.io.IOException;
  * @param status the HTTP status, {@link #TIMED_OUT} or {@link #ABANDONED}
  * @param sentNanos the {@link System#nanoTime()} at which the answered HTTP request was sent
  */
-public record Answer(Call call, int status, byte[] body, long sentNanos, long receivedNanos) {
+public record Answer(LoadCall call, int status, byte[] body, long sentNanos, long receivedNanos) {
     /** No final answer arrived within {@link RetryPolicy#deadlineMs()}. */
     public static final int TIMED_OUT = 0;
 
@@ -19,11 +19,11 @@ public record Answer(Call call, int status, byte[] body, long sentNanos, long re
     public static final int ABANDONED = -1;
 
     public boolean isConfirmed() {
-        return call.kind() == Call.Kind.RESERVE && status == 201;
+        return call.kind() == LoadCall.Kind.RESERVE && status == 201;
     }
 
     public boolean isRefused() {
-        return call.kind() == Call.Kind.RESERVE && status == 409;
+        return call.kind() == LoadCall.Kind.RESERVE && status == 409;
     }
 
     public String getRefusalReason() {

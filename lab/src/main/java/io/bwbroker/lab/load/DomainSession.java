@@ -34,14 +34,14 @@ final class DomainSession {
     private int awaitedCount;
 
     static final class OpenCall {
-        final Call call;
+        final LoadCall call;
         final Consumer<Answer> callback;
         final long startNanos = System.nanoTime();
         boolean abandoned;
         boolean finished;
         int awaitedExchangeCount;
 
-        OpenCall(Call call, Consumer<Answer> callback) {
+        OpenCall(LoadCall call, Consumer<Answer> callback) {
             this.call = call;
             this.callback = callback;
         }
@@ -68,7 +68,7 @@ final class DomainSession {
     }
 
     void startCall(OpenCall openCall) {
-        boolean isReservation = openCall.call.kind() == Call.Kind.RESERVE;
+        boolean isReservation = openCall.call.kind() == LoadCall.Kind.RESERVE;
         openCall.abandoned = isReservation && drawChance(policy.abandonPercent());
         if (isReservation && drawChance(policy.duplicatePercent())) {
             connections.stream().filter(NodeConnection::isUsable).forEach(node -> sendExchange(openCall, node));

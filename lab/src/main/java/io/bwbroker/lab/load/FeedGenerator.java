@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates reservation calls for feeds. Request IDs are unique across runs, whatever the seed. Not thread-safe. */
-public final class FeedGenerator implements Supplier<Call> {
+public final class FeedGenerator implements Supplier<LoadCall> {
     private static final int KICKOFF_STEP_MINUTES = 15;
     /** Saturday 12:00 to Sunday 20:00. */
     private static final int KICKOFF_STEP_COUNT = 32 * 4;
@@ -83,7 +83,7 @@ public final class FeedGenerator implements Supplier<Call> {
     }
 
     @Override
-    public Call get() {
+    public LoadCall get() {
         Workload.Feed feed = workload.nextFeed();
         String source = options.uniform() ? drawSite(sources) : feed.source();
         String destination = options.uniform() ? drawSite(destinations) : feed.destination();
@@ -96,7 +96,7 @@ public final class FeedGenerator implements Supplier<Call> {
                 + feed.durationS()
                 + (start == null ? "" : ",\"start\":\"" + Timestamps.formatTime(start.getEpochSecond()) + "\"") + "}";
         callCount++;
-        return Call.createReservation(
+        return LoadCall.createReservation(
                 Objects.requireNonNull(originsBySite.get(source)), requestIdPrefix + callCount, body);
     }
 

@@ -74,7 +74,7 @@ public final class HistoryWriter implements Consumer<Answer>, AutoCloseable {
     }
 
     private void writeAnswer(Answer answer) throws IOException {
-        Call call = answer.call();
+        LoadCall call = answer.call();
         output.writeStartObject();
         output.writeStringField("reservation_id", call.domain() + "/" + customer + "/" + call.requestId());
         output.writeStringField("method", call.kind().method);

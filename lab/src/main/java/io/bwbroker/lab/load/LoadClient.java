@@ -186,20 +186,20 @@ public final class LoadClient implements AutoCloseable {
     }
 
     /** Starts {@code call}. {@code callback} receives its final answer on an event loop, and must not block. */
-    public void sendCall(Call call, Consumer<Answer> callback) {
+    public void sendCall(LoadCall call, Consumer<Answer> callback) {
         DomainSession session = Objects.requireNonNull(sessions.get(call.domain()), call.domain());
         var openCall = new DomainSession.OpenCall(call, callback);
         session.eventLoop.execute(() -> session.startCall(openCall));
     }
 
-    public CompletableFuture<Answer> sendCall(Call call) {
+    public CompletableFuture<Answer> sendCall(LoadCall call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         sendCall(call, answer::complete);
         return answer;
     }
 
     /** Starts all {@code calls} at once and returns their final answers in the same order. */
-    public List<Answer> sendCalls(List<Call> calls) {
+    public List<Answer> sendCalls(List<LoadCall> calls) {
         List<CompletableFuture<Answer>> answers =
                 calls.stream().map(this::sendCall).toList();
         return answers.stream().map(CompletableFuture::join).toList();
@@ -207,8 +207,8 @@ public final class LoadClient implements AutoCloseable {
 
     /** Returns the sum of all domains' Raft terms, which each election raises. It also learns every leader. */
     public long readTermSum() {
-        List<Call> calls = sessions.keySet().stream()
-                .map(domain -> new Call(Call.Kind.STATUS, domain, "", ""))
+        List<LoadCall> calls = sessions.keySet().stream()
+                .map(domain -> new LoadCall(LoadCall.Kind.STATUS, domain, "", ""))
                 .toList();
         return sendCalls(calls).stream()
                 .mapToLong(answer -> answer.parseBody().path("term").asLong())

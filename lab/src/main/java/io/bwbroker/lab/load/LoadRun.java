@@ -22,7 +22,7 @@ public final class LoadRun {
     private static final int DRAIN_POLL_PERIOD_MS = 5;
 
     private final LoadClient client;
-    private final Supplier<Call> calls;
+    private final Supplier<LoadCall> calls;
     private final Consumer<Answer> answerListener;
     private final Consumer<String> progressListener;
     private volatile boolean stopRequested;
@@ -34,7 +34,7 @@ public final class LoadRun {
      */
     public LoadRun(
             LoadClient client,
-            Supplier<Call> calls,
+            Supplier<LoadCall> calls,
             Consumer<Answer> answerListener,
             Consumer<String> progressListener) {
         this.client = client;
@@ -103,7 +103,7 @@ public final class LoadRun {
     }
 
     private void scheduleCall(LoadStatistics statistics, long scheduledNanos) {
-        Call call = calls.get();
+        LoadCall call = calls.get();
         statistics.recordCall();
         long sendNanos = Math.ceilDiv(scheduledNanos, SEND_TICK_NANOS) * SEND_TICK_NANOS;
         client.getEventLoop(call.domain())
@@ -113,7 +113,7 @@ public final class LoadRun {
                         NANOSECONDS);
     }
 
-    private void sendCall(Call call, LoadStatistics statistics, long scheduledNanos, Runnable completionListener) {
+    private void sendCall(LoadCall call, LoadStatistics statistics, long scheduledNanos, Runnable completionListener) {
         statistics.recordLag(System.nanoTime() - scheduledNanos);
         client.sendCall(call, answer -> {
             answerListener.accept(answer);

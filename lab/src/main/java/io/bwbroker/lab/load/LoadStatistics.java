@@ -49,7 +49,7 @@ final class LoadStatistics {
         SecondCounts second = getSecond((int) ((scheduledNanos - startNanos) / 1_000_000_000));
         long micros = Math.max(answer.receivedNanos() - scheduledNanos, 0) / 1_000;
         int status = answer.status();
-        boolean isTimed = answer.call().kind() == Call.Kind.RESERVE;
+        boolean isTimed = answer.call().kind() == LoadCall.Kind.RESERVE;
         if (answer.isConfirmed()) {
             second.confirmed++;
         } else if (answer.isRefused()) {

@@ -95,7 +95,7 @@ final class NodeConnection extends Http2EventAdapter {
     void sendRequest(Exchange exchange) {
         ChannelHandlerContext open = Objects.requireNonNull(context);
         Http2ConnectionHandler handler = getHandler(open);
-        Call call = exchange.openCall.call;
+        LoadCall call = exchange.openCall.call;
         if (exchanges.isEmpty() && !pingSent) {
             activityNanos = exchange.sentNanos;
         }

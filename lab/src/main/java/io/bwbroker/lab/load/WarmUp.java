@@ -16,16 +16,16 @@ public final class WarmUp {
 
     private WarmUp() {}
 
-    static void warmUpGenerator(Supplier<Call> feeds) throws IOException, InterruptedException {
+    static void warmUpGenerator(Supplier<LoadCall> feeds) throws IOException, InterruptedException {
         String document = "{\"outcome\":\"confirmed\",\"hops\":[{\"domain\":\"warm-up\",\"charge_micros\":1}]}";
         try (var server = new LoopbackServer(1, (_, _) -> new LoopbackServer.Response(201, document, Map.of()));
                 var history = new HistoryWriter(server.getDirectory().resolve("history"), "warm-up")) {
             DomainEndpoint endpoint = server.getEndpoint();
             try (var client = new LoadClient(Map.of(endpoint, "warm-up"), RetryPolicy.DEFAULT, history)) {
                 client.awaitConnections();
-                Supplier<Call> calls = () -> {
-                    Call feed = feeds.get();
-                    return Call.createReservation(endpoint.id(), feed.requestId(), feed.body());
+                Supplier<LoadCall> calls = () -> {
+                    LoadCall feed = feeds.get();
+                    return LoadCall.createReservation(endpoint.id(), feed.requestId(), feed.body());
                 };
                 LoadRun run = new LoadRun(client, calls, _ -> {}, _ -> {});
                 run.runClosedLoop(CLOSED_LOOP_CALL_COUNT, CONCURRENCY);

@@ -14,9 +14,9 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.client.Json;
 import io.bwbroker.lab.audit.Violation.Promise;
 import io.bwbroker.lab.load.Answer;
-import io.bwbroker.lab.load.Call;
-import io.bwbroker.lab.load.Call.Kind;
 import io.bwbroker.lab.load.HistoryWriter;
+import io.bwbroker.lab.load.LoadCall;
+import io.bwbroker.lab.load.LoadCall.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ class HistoryCheckTest {
     }
 
     private void addAnswer(Kind kind, int sentMs, int receivedMs, int status, ObjectNode body) {
-        Call call = new Call(kind, "a", "r", kind == Kind.RESERVE ? requestBody : "");
+        LoadCall call = new LoadCall(kind, "a", "r", kind == Kind.RESERVE ? requestBody : "");
         answers.add(new Answer(
                 call, status, body.toPrettyString().getBytes(UTF_8), sentMs * 1_000_000L, receivedMs * 1_000_000L));
     }

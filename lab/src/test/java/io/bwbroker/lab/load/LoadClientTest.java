@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LoadClientTest {
-    private static final Call CALL = Call.createReservation("loopback", "r1", "{}");
+    private static final LoadCall CALL = LoadCall.createReservation("loopback", "r1", "{}");
     private static final Response CONFIRMED = createResponse(201);
     /** Never takes a slow machine for a silent node. */
     private static final RetryPolicy POLICY = new RetryPolicy(false, true, 5_000, 60_000, 0, 0, 0, 0, 60_000);

@@ -9,7 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
  * @param requestId empty for a quote or a status call
  * @param body JSON, or empty
  */
-public record Call(Kind kind, String domain, String requestId, String body) {
+public record LoadCall(Kind kind, String domain, String requestId, String body) {
     public enum Kind {
         RESERVE(HttpMethod.PUT, "/v1/reservations/"),
         GET(HttpMethod.GET, "/v1/reservations/"),
@@ -26,12 +26,12 @@ public record Call(Kind kind, String domain, String requestId, String body) {
         }
     }
 
-    public static Call createReservation(String domain, String requestId, String body) {
-        return new Call(Kind.RESERVE, domain, requestId, body);
+    public static LoadCall createReservation(String domain, String requestId, String body) {
+        return new LoadCall(Kind.RESERVE, domain, requestId, body);
     }
 
     /** Returns a call of {@code newKind}, without a body, for the same reservation. */
-    public Call withKind(Kind newKind) {
-        return new Call(newKind, domain, requestId, "");
+    public LoadCall withKind(Kind newKind) {
+        return new LoadCall(newKind, domain, requestId, "");
     }
 }
