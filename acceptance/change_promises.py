@@ -4,7 +4,13 @@ import json
 from collections import defaultdict
 from collections.abc import Iterator
 
-from acceptance.promises import collect_groups, find_answer_times, find_send_times, get_related_id, list_by_outcome
+from acceptance.promises import (
+    collect_groups,
+    find_answer_times,
+    find_cancellation_times,
+    get_related_id,
+    list_by_outcome,
+)
 from acceptance.record import Record
 from acceptance.times import parse_time
 from acceptance.topology import Json
@@ -36,8 +42,8 @@ def check_winners(record: Record) -> Iterator[str]:
 
 
 def check_losers(record: Record) -> Iterator[str]:
-    """A replacement loses only to a confirmed one, or to a DELETE."""
-    delete_sent_s = find_send_times(record, "DELETE")
+    """A replacement loses only to a confirmed one, a DELETE or a termination."""
+    cancelled_s = find_cancellation_times(record)
     for reservation in list_by_outcome(record, "refused"):
         old_id = get_related_id(reservation, "replaces")
         if old_id and reservation["refusal"].get("rule") == "already_replaced":
@@ -46,8 +52,8 @@ def check_losers(record: Record) -> Iterator[str]:
     for call in record.calls:
         if call.status == 400 and call.group_status is None and isinstance(call.request, dict):
             old_id = get_related_id(call.request | {"reservation_id": call.reservation_id}, "replaces")
-            if old_id and call.received_s < delete_sent_s[old_id]:
-                yield f"the replacement of {old_id} was rejected before any DELETE: {call}"
+            if old_id and call.received_s < cancelled_s[old_id]:
+                yield f"the replacement of {old_id} was rejected before any cancellation: {call}"
 
 
 def check_inheritance(record: Record) -> Iterator[str]:

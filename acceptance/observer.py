@@ -36,6 +36,16 @@ def wait_until_reachable(cluster: Cluster) -> None:
     cluster.record.reachable_since_s = time.monotonic()
 
 
+def read_reservations(cluster: Cluster) -> None:
+    cluster.record.reservations = {
+        reservation["reservation_id"]: reservation
+        for domain in cluster.domains.values()
+        for customer in CUSTOMERS
+        for page in domain.read_pages("limit=1000", customer)
+        for reservation in page
+    }
+
+
 def complete_record(cluster: Cluster) -> None:
     """Waits, without sending any PUT or DELETE, until nothing is in progress, and then reads the final state."""
     record = cluster.record
@@ -49,13 +59,7 @@ def complete_record(cluster: Cluster) -> None:
         wait_until(f"domain={domain.id} lists its holds", poll_holds)
 
     def poll_reservations() -> bool:
-        record.reservations = {
-            reservation["reservation_id"]: reservation
-            for domain in cluster.domains.values()
-            for customer in CUSTOMERS
-            for page in domain.read_pages("limit=1000", customer)
-            for reservation in page
-        }
+        read_reservations(cluster)
         return not any(
             reservation["outcome"] == "pending" or reservation.get("state") == "releasing"
             for reservation in record.reservations.values()

@@ -10,6 +10,7 @@ from acceptance.times import parse_time
 from acceptance.topology import Json, list_links
 
 HOLD_RELEASE_LIMIT_S = 10
+LIVE_STATES = ("scheduled", "active", "impaired")
 FINAL_FIELDS = "outcome source destination mbps start end path hops total_micros refusal".split()
 
 
@@ -61,10 +62,32 @@ def get_related_id(reservation: Json, field: str) -> str | None:
     return f"{reservation['reservation_id'].rpartition('/')[0]}/{reservation[field]}" if field in reservation else None
 
 
-def find_release_send_times(record: Record) -> dict[str, float]:
-    """Returns when a client first sent a DELETE, or the replacement that was confirmed."""
+def is_reroute(reservation: Json) -> bool:
+    return "replaces" in reservation and reservation["request_id"].startswith("reroute-")
+
+
+def find_request_times(record: Record) -> dict[str, float]:
+    """Returns when a client first sent the PUT, or an operator the outage that caused a reroute."""
+    times = find_send_times(record, "PUT")
+    for reroute in filter(is_reroute, record.reservations.values()):
+        old = record.reservations[get_related_id(reroute, "replaces") or ""]
+        sent_times_s = (outage.sent_s for outage in record.outages if outage.affects(old))
+        times[reroute["reservation_id"]] = min(sent_times_s, default=math.inf)
+    return times
+
+
+def find_cancellation_times(record: Record) -> dict[str, float]:
+    """Returns when a client first sent a DELETE, or an operator a termination."""
     times = find_send_times(record, "DELETE")
-    put_sent_s = find_send_times(record, "PUT")
+    for reservation_id, sent_s in record.termination_sent_s.items():
+        times[reservation_id] = min(times[reservation_id], sent_s)
+    return times
+
+
+def find_release_send_times(record: Record) -> dict[str, float]:
+    """Returns the time of the first cancellation, or of the request for the replacement that was confirmed."""
+    times = find_cancellation_times(record)
+    put_sent_s = find_request_times(record)
     for reservation in list_by_outcome(record, "confirmed"):
         if old_id := get_related_id(reservation, "replaces"):
             times[old_id] = min(times[old_id], put_sent_s[reservation["reservation_id"]])
@@ -125,7 +148,7 @@ def collect_final_loads(record: Record) -> dict[frozenset[str], dict[str, Json]]
             for link_ids in filter(None, [border, *(frozenset([link_id]) for link_id in allocation["links"])]):
                 groups[link_ids][reservation_id] = allocation
     for reservation in list_by_outcome(record, "confirmed"):
-        if reservation["state"] in ("scheduled", "active"):
+        if reservation["state"] in LIVE_STATES:
             for link_id in list_links(reservation):
                 groups[frozenset([link_id])][reservation["reservation_id"]] = reservation
     return {
@@ -168,7 +191,7 @@ def check_capacity(record: Record) -> Iterator[str]:
 
 def check_refusals(record: Record) -> Iterator[str]:
     """A `capacity` refusal needs confirmed reservations that leave no room, and a refusal's hops need decisions."""
-    put_sent_s = find_send_times(record, "PUT")
+    put_sent_s = find_request_times(record)
     refused_s = find_answer_times(record, "outcome", "refused")
     released_s = find_answer_times(record, "state", "released")
     reservations_by_link = group_by_link(list_by_outcome(record, "confirmed"))
@@ -179,7 +202,10 @@ def check_refusals(record: Record) -> Iterator[str]:
         for hop in reservation["hops"]:
             if (hop["domain"], reservation_id, hop["decision"]) not in decisions or "charge_micros" in hop:
                 yield f"the refused {reservation_id} has hop={hop} with a charge or without a listed decision"
-        if refusal["reason"] == "capacity":
+        if refusal["reason"] == "capacity" and not any(
+            outage.affects(reservation | {"path": [refusal["link"]]}) and outage.link_id == refusal["link"]
+            for outage in record.outages
+        ):
             group_id = get_related_id(reservation, "group_id")
             members = members_by_group[group_id] if group_id else [reservation]
             replaced_ids = collect_replaced_ids(members)
@@ -260,12 +286,31 @@ def check_holds(record: Record) -> Iterator[str]:
         for reservation_id, count in Counter(line["reservation_id"] for line in listings["allocations"]).items():
             reservation = record.reservations.get(reservation_id, {})
             is_on_path = any(hop["domain"] == domain_id for hop in reservation.get("hops", []))
-            if count > 1 or not is_on_path or reservation.get("state") not in ("scheduled", "active"):
+            if count > 1 or not is_on_path or reservation.get("state") not in LIVE_STATES:
                 yield f"domain={domain_id} has a leaked allocation for {reservation_id}"
         loads = group_by_link(listings["allocations"])
         for link in listings["links"]:
             if not link["peak_total_mbps"] == link["peak_committed_mbps"] == compute_peak_mbps(loads[link["id"]]):
                 yield f"the peaks of link={link} differ from its allocations"
+
+
+def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> int:
+    """Assumes default refund terms, and that no outage precedes the release."""
+    end_s = parse_time(reservation["end"])
+    duration_s = end_s - parse_time(reservation["start"])
+    unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
+    usage_micros = record.topology.compute_usage_micros(domain_id, reservation["mbps"], duration_s)
+    fee_micros: int = record.topology.domains_by_id[domain_id]["pricing"]["setup_fee_micros"]
+    disrupted_micros = fee_micros + usage_micros - usage_micros * (duration_s - unused_s) // duration_s
+    if any(item["start"] < item.get("end", "~") for item in reservation.get("disruptions", [])):
+        return disrupted_micros
+    # A termination that loses the race with a release still counts in the domains that it reached first.
+    if reservation["reservation_id"] in record.termination_sent_s:
+        if reservation["credit_micros_by_domain"][domain_id] == disrupted_micros:
+            return disrupted_micros
+    replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "", {})
+    is_shared = any(hop["domain"] == domain_id for hop in replacement.get("hops", []))
+    return usage_micros * unused_s // duration_s + (fee_micros if is_shared else 0)
 
 
 def check_charges(record: Record) -> Iterator[str]:
@@ -275,25 +320,20 @@ def check_charges(record: Record) -> Iterator[str]:
     for reservation in list_by_outcome(record, "confirmed"):
         reservation_id, mbps = reservation["reservation_id"], reservation["mbps"]
         domain_ids = topology.resolve_domains(reservation) or []
-        end_s = parse_time(reservation["end"])
-        duration_s = end_s - parse_time(reservation["start"])
+        duration_s = parse_time(reservation["end"]) - parse_time(reservation["start"])
         prices = [topology.compute_price_micros(domain_id, mbps, duration_s) for domain_id in domain_ids]
         hops = [(hop["domain"], hop["decision"], hop["charge_micros"]) for hop in reservation["hops"]]
         if hops != [(domain_id, "admit", price) for domain_id, price in zip(domain_ids, prices)] or not hops:
             yield f"{reservation_id} has hops={hops}, expected domains={domain_ids} with prices={prices}"
         if reservation["total_micros"] != sum(prices):
             yield f"{reservation_id} has total_micros={reservation['total_micros']}, expected {sum(prices)}"
-        replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "")
-        shared_ids = {hop["domain"] for hop in replacement["hops"]} if replacement else set()
         payers = [reservation_id.split("/")[1], *domain_ids]
         for index, domain_id in enumerate(domain_ids):
             expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
             if reservation["state"] == "released":
-                unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
-                refund_micros = topology.compute_usage_micros(domain_id, mbps, duration_s) * unused_s // duration_s
-                if domain_id in shared_ids:
-                    refund_micros += topology.domains_by_id[domain_id]["pricing"]["setup_fee_micros"]
-                expected["credits"][domain_id, reservation_id, refund_micros] += 1
+                expected["credits"][
+                    domain_id, reservation_id, compute_credit_micros(record, reservation, domain_id)
+                ] += 1
     for name, fields in (("charges", ("payer", "downstream_micros")), ("credits", ())):
         actual = Counter(
             (domain_id, *(line[field] for field in ("reservation_id", "amount_micros", *fields)))

@@ -1,9 +1,10 @@
 """What was observed in one cluster. Fields that end in `_s` come from time.monotonic() unless stated otherwise."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Any
 
-from acceptance.topology import Json, Topology
+from acceptance.topology import Json, Topology, list_links
 
 PUT_STATUSES = {"confirmed": 201, "refused": 409, "pending": 202}
 
@@ -36,10 +37,27 @@ class Sample:
 
 
 @dataclass
+class Outage:
+    link_id: str
+    start: str
+    end: str
+    sent_s: float
+    accepted_s: float = math.inf
+    withdrawal_sent_s: float = math.inf
+
+    def affects(self, reservation: Json) -> bool:
+        overlaps: bool = reservation["start"] < self.end and reservation["end"] > self.start
+        return overlaps and self.link_id in list_links(reservation)
+
+
+@dataclass
 class Record:
     topology: Topology
     calls: list[Call] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    termination_sent_s: dict[str, float] = field(default_factory=dict)
+    """By reservation ID."""
     reachable_since_s: float = 0
     """When every domain had answered again after the last fault."""
     reservations: dict[str, Json] = field(default_factory=dict)

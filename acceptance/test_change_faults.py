@@ -1,4 +1,4 @@
-"""Replacements, groups and labels in the traffic while nodes are killed, paused and partitioned."""
+"""Replacements, groups, labels, outages and terminations in the traffic while nodes are killed, paused and partitioned."""
 
 import time
 import unittest
@@ -7,8 +7,10 @@ from signal import SIGKILL
 
 from acceptance import firewall
 from acceptance.case import FaultTestCase
-from acceptance.change_workload import ChangeWorkload
 from acceptance.cluster import pause_nodes, signal_nodes, start_processes
+from acceptance.disruption_promises import find_disruption_violations
+from acceptance.disruption_workload import DisruptionWorkload
+from acceptance.promises import is_reroute
 from acceptance.topologies import create_topology
 from acceptance.topology import create_domain, create_link
 
@@ -21,7 +23,7 @@ TOPOLOGY = create_topology(
 
 class ChangeFaultTest(FaultTestCase):
     topology = TOPOLOGY
-    workload_class = ChangeWorkload
+    workload_class = DisruptionWorkload
 
     def find_leaders(self, domain_ids):
         self.cluster.wait_until_ready()
@@ -49,6 +51,8 @@ class ChangeFaultTest(FaultTestCase):
         reservations = self.cluster.record.reservations.values()
         kinds = Counter(("replaces" in item, "group_id" in item, item["outcome"]) for item in reservations)
         self.assertEqual(len(kinds), 8, f"the workload lacks a kind of request or outcome: {kinds}")
+        self.assertEqual({item["outcome"] for item in filter(is_reroute, reservations)}, {"confirmed", "refused"})
+        self.assertEqual(find_disruption_violations(self.cluster.record, self.workload.complete_feeds())[:5], [])
         self.assert_label_listings()
         for command in ("audit", "reconcile"):
             result = self.cluster.run_command(command)

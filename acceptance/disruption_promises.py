@@ -1,0 +1,95 @@
+"""Checks a record against the promises about outages, terminations and event feeds."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from acceptance.promises import LIVE_STATES, find_request_times, get_related_id, is_reroute, list_by_outcome
+from acceptance.record import Record
+from acceptance.topology import Json, list_links
+
+# By domain ID and customer, which is empty for the operator's feed.
+Feeds = dict[tuple[str, str], list[Json]]
+
+
+def check_reports(record: Record) -> Iterator[str]:
+    """Whatever an outage affects is replaced, or is impaired with a final refusal of its reroute. This takes some time."""
+    refused_ids = {
+        get_related_id(reroute, "replaces")
+        for reroute in filter(is_reroute, list_by_outcome(record, "refused"))
+        if reroute["refusal"]["reason"] not in ("timeout", "unreachable")
+    }
+    for reservation_id, reservation in record.reservations.items():
+        if reservation["outcome"] == "pending" or reservation.get("state") == "releasing":
+            yield f"{reservation_id} is in progress"
+        if reservation.get("state") in LIVE_STATES:
+            outages = [outage for outage in record.outages if outage.affects(reservation)]
+            link_ids = {outage.link_id for outage in outages if outage.withdrawal_sent_s == float("inf")}
+            if bool(link_ids) != (reservation["state"] == "impaired"):
+                yield f"{reservation_id} has state={reservation['state']} with outages on links={link_ids}"
+            elif link_ids and link_ids <= set(reservation["path"]) and reservation_id not in refused_ids:
+                yield f"{reservation_id} is impaired, but no reroute was refused"
+
+
+def check_outages(record: Record) -> Iterator[str]:
+    """Nothing is sold during an outage, and a reroute costs no more than what it replaces."""
+    put_sent_s = find_request_times(record)
+    answered_s = {call.reservation_id: call.received_s for call in reversed(record.calls) if call.status == 201}
+    for reservation in list_by_outcome(record, "confirmed"):
+        reservation_id = reservation["reservation_id"]
+        for outage in record.outages:
+            if outage.accepted_s < put_sent_s[reservation_id] and outage.affects(reservation):
+                if answered_s.get(reservation_id, float("inf")) <= outage.withdrawal_sent_s:
+                    yield f"{reservation_id} was sold during outage={outage}"
+        if is_reroute(reservation):
+            old = record.reservations[get_related_id(reservation, "replaces") or ""]
+            if reservation["total_micros"] > old["credit_micros"]:
+                yield f"{reservation_id} costs more than the credit_micros={old['credit_micros']} of the old one"
+
+
+def list_expected_types(reservation: Json) -> list[str]:
+    if reservation.get("state") != "released":
+        return [reservation["outcome"]]
+    is_terminated = any(item["type"] == "termination" for item in reservation.get("disruptions", []))
+    return ["confirmed", "replaced" if "replaced_by" in reservation else "terminated" if is_terminated else "released"]
+
+
+def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
+    """Each feed reports every change of its own reservations once, and in order."""
+    for (domain_id, customer), events in feeds.items():
+        if [event["seq"] for event in events] != list(range(1, len(events) + 1)):
+            yield f"seq has gaps in the feed of domain={domain_id} and customer={customer}"
+        actual = defaultdict(list)
+        for event in events:
+            reservation_id = event.get("reservation_id") or f"{domain_id}/{customer}/{event['request_id']}"
+            actual[reservation_id].append(event)
+        for reservation_id in actual.keys() | record.reservations.keys():
+            reservation = record.reservations.get(reservation_id)
+            if not reservation:
+                yield f"domain={domain_id} has events of the unknown {reservation_id}"
+            elif not customer:
+                yield from check_allocation_events(domain_id, reservation, actual[reservation_id])
+            else:
+                types = [event["type"] for event in actual[reservation_id]]
+                is_own = reservation_id.startswith(f"{domain_id}/{customer}/")
+                is_impaired = is_own and any(item["type"] == "outage" for item in reservation.get("disruptions", []))
+                expected = list_expected_types(reservation) if is_own else []
+                if [name for name in types if name != "impaired"] != expected or is_impaired != ("impaired" in types):
+                    yield f"{reservation_id} has types={types}, expected {expected} with is_impaired={is_impaired}"
+
+
+def check_allocation_events(domain_id: str, reservation: Json, events: list[Json]) -> Iterator[str]:
+    domain_ids = [hop["domain"] for hop in reservation["hops"] if "charge_micros" in hop]
+    expected = []
+    if domain_id in domain_ids:
+        ingress, egress = list_links(reservation)[domain_ids.index(domain_id) :][:2]
+        fields = {name: reservation[name] for name in ("mbps", "start", "end")} | {"ingress": ingress, "egress": egress}
+        types = ("allocated", "freed") if reservation["state"] == "released" else ("allocated",)
+        expected = [fields | {"type": name} for name in types]
+    if [
+        {name: event[name] for name in ("mbps", "start", "end", "ingress", "egress", "type")} for event in events
+    ] != expected:
+        yield f"domain={domain_id} has events={events} for {reservation['reservation_id']}, expected {expected}"
+
+
+def find_disruption_violations(record: Record, feeds: Feeds) -> list[str]:
+    return [*check_reports(record), *check_outages(record), *check_events(record, feeds)]

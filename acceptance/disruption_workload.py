@@ -1,0 +1,79 @@
+"""Adds operators who declare outages and terminate reservations, and readers who follow the event feeds."""
+
+import itertools
+import random
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from acceptance.change_workload import ChangeWorkload
+from acceptance.cluster import Cluster
+from acceptance.disruption_promises import Feeds, check_reports
+from acceptance.observer import read_reservations
+from acceptance.operator_calls import (
+    declare_outage,
+    read_event_page,
+    read_events,
+    terminate_reservation,
+    withdraw_outage,
+)
+from acceptance.times import HOUR_S, parse_time, wait_until
+from acceptance.topology import Json, list_links
+
+
+class DisruptionWorkload(ChangeWorkload):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster)
+        self._feeds: Feeds = {(name, customer): [] for name in cluster.domains for customer in ("", "jelvane")}
+
+    @contextmanager
+    def run_clients(self) -> Iterator[None]:
+        def poll_reports() -> bool:
+            read_reservations(self._cluster)
+            return not any(check_reports(self._cluster.record))
+
+        with super().run_clients():
+            self._futures += [self._executor.submit(self._follow_feed, *key) for key in self._feeds]
+            self._futures += [self._executor.submit(task) for task in (self._declare_outages, self._send_terminations)]
+            yield
+        # The check of the record names what is missing.
+        with suppress(TimeoutError):
+            wait_until("the reroutes have ended", poll_reports, timeout_s=40)
+
+    def complete_feeds(self) -> Feeds:
+        """Returns what the readers have received during the faults, followed by the rest."""
+        for (domain_id, customer), events in self._feeds.items():
+            events += read_events(self._cluster.domains[domain_id], customer, events[-1]["seq"] if events else 0)
+        return self._feeds
+
+    def _follow_feed(self, domain_id: str, customer: str) -> None:
+        events = self._feeds[domain_id, customer]
+        while not self._stop_event.is_set():
+            events += read_event_page(self._cluster.domains[domain_id], customer, events[-1]["seq"] if events else 0, 1)
+
+    def _draw_confirmations(self, seed: int, interval_s: float) -> Iterator[tuple[random.Random, Json]]:
+        """Yields recent ones, which the clients are still changing."""
+        generator = random.Random(seed)
+        while not self._stop_event.wait(generator.uniform(0, 2 * interval_s)):
+            documents = [call.response for call in self._cluster.record.calls[-100:] if call.status == 201]
+            if documents and (document := generator.choice(documents)):
+                yield generator, document
+
+    def _declare_outages(self) -> None:
+        outage_ids = (f"outage-{index}" for index in itertools.count())
+        for outage_id, (generator, document) in zip(outage_ids, self._draw_confirmations(1, 0.7)):
+            link_id = generator.choice(document["path"] * 3 + list_links(document))
+            start_s = parse_time(document["start"])
+            outage, _ = declare_outage(self._cluster, outage_id, link_id, start_s, start_s + HOUR_S)
+            if generator.random() < 0.3:
+                self._stop_event.wait(generator.uniform(0, 0.3))
+                withdraw_outage(self._cluster, outage_id, outage)
+
+    def _send_terminations(self) -> None:
+        for generator, document in self._draw_confirmations(2, 0.2):
+            domain_id = generator.choice(document["hops"])["domain"]
+            response = terminate_reservation(self._cluster, domain_id, document["reservation_id"])
+            assert response.status in (200, 202, 404), response
+            if response.status == 200:
+                origin = self._cluster.domains[document["hops"][0]["domain"]]
+                state = origin.call_until_final("GET", document["request_id"]).body["state"]
+                assert state == "released", f"{document['reservation_id']} has state={state} after its termination"
