@@ -7,13 +7,16 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Rule 6: repeats COMMIT or RELEASE until the whole path has acknowledged it, across failovers. */
 final class Completion extends Operation {
@@ -160,6 +163,11 @@ final class Completion extends Operation {
     /** Sets each hop's credit from the release times in the origin's {@code segment}. */
     static Reservation.Builder addCredits(Reservation reservation, Segment segment) {
         Reservation.Builder credited = reservation.toBuilder();
+        Set<Disruption> disruptions = new LinkedHashSet<>(segment.getDisruptionsList());
+        if (disruptions.size() > reservation.getDisruptionsCount()) {
+            // A recovery has returned them with the release.
+            credited.clearDisruptions().addAllDisruptions(disruptions);
+        }
         long[] refundsMicros = Billing.computeRefundsMicros(segment);
         for (int i = 0; i < refundsMicros.length; i++) {
             credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);

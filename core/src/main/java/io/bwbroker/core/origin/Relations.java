@@ -49,11 +49,9 @@ record Relations(DomainState state, LeaderLog log) {
             updateLists(releasing, changes);
             result = takeOverLists(reservation, old);
             changes.put(old.getRequestId(), releasing);
-        } else if (old != null && old.getReplacedBy().isEmpty()) {
+        } else if (old != null && isBooked(reservation)) {
             // A recovery has returned the release before the replacement.
-            changes.put(
-                    old.getRequestId(),
-                    old.toBuilder().setReplacedBy(reservation.getRequestId()).build());
+            result = takeOverLists(reservation, old);
         }
         updateLists(result, changes);
         return LogRecord.newBuilder().setReservation(result).addAllRelatedReservations(changes.values());

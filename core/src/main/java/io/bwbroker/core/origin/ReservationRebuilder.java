@@ -40,7 +40,8 @@ public record ReservationRebuilder(Coordinator coordinator) {
      * the whole path, or as {@code RELEASED} if the next domain has its credit, as every later one then has.
      * The record is empty if the request ID has got another outcome since, which stands.
      */
-    public LogRecord.Builder createRecord(LocalAttempt local, CommitReceipt receipt, Segment segment) {
+    public LogRecord.Builder createRecord(
+            LocalAttempt local, CommitReceipt receipt, Segment segment, String replacementId) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
         if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
             List<Offer> offers = new ArrayList<>(List.of(receipt.getOffer()));
@@ -63,6 +64,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
             reservation = Completion.addCredits(reservation, segment)
                     .setPhase(segment.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
                     .setReleasedAtS(segment.getReleasedAtS())
+                    .setReplacedBy(replacementId.isEmpty() ? reservation.getReplacedBy() : replacementId)
                     .build();
         }
         return coordinator.getRelations().createRecord(reservation);

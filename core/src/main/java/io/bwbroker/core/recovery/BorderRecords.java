@@ -103,9 +103,11 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         List<ByteString> releaseReceipts = ReceiptSealer.limitSize(record.getReleaseReceiptsList());
         List<Long> timesS = new ArrayList<>();
         List<Long> extraCreditsMicros = List.of();
+        ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
             if (release.getReleaseTimesSCount() > timesS.size()) {
+                ownRelease = release;
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
             }
@@ -125,7 +127,14 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                     .getExtraCreditsMicrosList();
         }
         return new VerifiedRecord(
-                local, receipt, downstreamOffers, commitReceipts, timesS, extraCreditsMicros, releaseReceipts);
+                local,
+                receipt,
+                downstreamOffers,
+                commitReceipts,
+                timesS,
+                extraCreditsMicros,
+                releaseReceipts,
+                ownRelease);
     }
 
     private long computeMac(LocalAttempt local, Offer offer, List<Offer> downstreamOffers) {

@@ -95,8 +95,10 @@ record RecordAdopter(
             }
             segment = release.getSegment();
         }
-        LogRecord.Builder logRecord =
-                local.isOrigin() ? reservations.createRecord(local, record.receipt(), segment) : LogRecord.newBuilder();
+        LogRecord.Builder logRecord = local.isOrigin()
+                ? reservations.createRecord(
+                        local, record.receipt(), segment, record.ownRelease().getReplacedBy())
+                : LogRecord.newBuilder();
         participant.forgetAttempt(local);
         log.append(logRecord.setAdoption(adoption)).markAwaited();
         return null;
@@ -171,6 +173,10 @@ record RecordAdopter(
                         timesS.stream().distinct().count() == 1 ? List.of() : timesS.subList(1, timesS.size()))
                 .clearExtraCreditsMicros()
                 .addAllExtraCreditsMicros(record.extraCreditsMicros())
+                .addAllDisruptions(
+                        segment.hasReleasedAtS()
+                                ? List.of()
+                                : record.ownRelease().getDisruptionsList())
                 .clearReleaseReceipts()
                 .addAllReleaseReceipts(record.releaseReceipts())
                 .build();

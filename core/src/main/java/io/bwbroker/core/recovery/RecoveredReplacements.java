@@ -10,6 +10,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Segment;
 import java.util.HashMap;
@@ -83,7 +84,11 @@ final class RecoveredReplacements {
                 old.commitReceipts(),
                 List.of(getReleaseTimeS(waiting)),
                 credited.getExtraCreditsMicrosList(),
-                old.releaseReceipts());
+                old.releaseReceipts(),
+                ReleaseReceipt.newBuilder()
+                        .addAllDisruptions(credited.getDisruptionsList())
+                        .setReplacedBy(waiting.local().attempt().getRequestId())
+                        .build());
     }
 
     /** Upstream lacks this domain's commit receipt, so its record has the proof that its {@code HOLD} had. */

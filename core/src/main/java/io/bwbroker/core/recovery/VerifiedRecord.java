@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.ReleaseReceipt;
 import java.util.List;
 
 /**
@@ -19,7 +20,8 @@ record VerifiedRecord(
         List<ByteString> commitReceipts,
         List<Long> releaseTimesS,
         List<Long> extraCreditsMicros,
-        List<ByteString> releaseReceipts) {
+        List<ByteString> releaseReceipts,
+        ReleaseReceipt ownRelease) {
     boolean isReleased() {
         return !releaseTimesS.isEmpty();
     }

@@ -57,22 +57,14 @@ public final class ReceiptSealer {
         return sealCommit(offerMac, receipt).equals(sealed);
     }
 
-    public ByteString sealRelease(ByteString attempt, List<Long> releaseTimesS, List<Long> extraCreditsMicros) {
-        return seal(
-                releaseTag,
-                releaseTag.reset().putBytes(attempt).computeHash(),
-                ReleaseReceipt.newBuilder()
-                        .addAllReleaseTimesS(releaseTimesS)
-                        .addAllExtraCreditsMicros(extraCreditsMicros)
-                        .build());
+    public ByteString sealRelease(ByteString attempt, ReleaseReceipt receipt) {
+        return seal(releaseTag, releaseTag.reset().putBytes(attempt).computeHash(), receipt);
     }
 
     /** Returns an empty receipt unless this domain has sealed it for {@code attempt}. */
     public ReleaseReceipt openRelease(ByteString attempt, ByteString sealed) {
         ReleaseReceipt receipt = decrypt(sealed, ReleaseReceipt.parser());
-        return receipt != null
-                        && sealRelease(attempt, receipt.getReleaseTimesSList(), receipt.getExtraCreditsMicrosList())
-                                .equals(sealed)
+        return receipt != null && sealRelease(attempt, receipt).equals(sealed)
                 ? receipt
                 : ReleaseReceipt.getDefaultInstance();
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -13,6 +14,7 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
@@ -45,7 +48,14 @@ record ReleaseHandler(
         }
         if (!segment.hasReleasedAtS()) {
             segment = freeAllocation(
-                    local, segment.toBuilder().addAllDisruptions(disruptions).build(), claimedTimeS, receipts, record);
+                    local,
+                    segment.toBuilder().addAllDisruptions(disruptions).build(),
+                    claimedTimeS,
+                    receipts,
+                    "",
+                    record);
+        } else if (segment.getDisruptionsList().stream().anyMatch(Disruptions::isTermination)) {
+            segment = storeLateReceipts(segment, receipts);
         }
         if (!segment.getCreditPending()) {
             onReleased(local, Signal.getDefaultInstance());
@@ -55,7 +65,12 @@ record ReleaseHandler(
                     local,
                     createSignal(Signal.Type.RELEASE, local)
                             .setReleasedAtS(segment.getReleasedAtS())
-                            .addAllDisruptions(segment.getDisruptionsList())
+                            // The origin may have learnt of an outage after a replacement had been held.
+                            .addAllDisruptions(
+                                    Stream.concat(segment.getDisruptionsList().stream(), disruptions.stream())
+                                            .distinct()
+                                            .limit(Disruptions.MAX_COUNT)
+                                            .toList())
                             .addAllReceipts(segment.getReleaseReceiptsList()));
         }
     }
@@ -92,6 +107,9 @@ record ReleaseHandler(
                             .build(),
                     hold.getBillingTimeS(),
                     List.of(),
+                    LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())
+                            .attempt()
+                            .getRequestId(),
                     LogRecord.newBuilder());
         }
     }
@@ -113,7 +131,11 @@ record ReleaseHandler(
             Set<ByteString> allReceipts = new LinkedHashSet<>(segment.getReleaseReceiptsList());
             allReceipts.addAll(ReceiptSealer.limitSize(signal.getReceiptsList()));
             allReceipts.add(sealer.sealRelease(
-                    local.key(), Billing.listReleaseTimesS(segment), segment.getExtraCreditsMicrosList()));
+                    local.key(),
+                    ReleaseReceipt.newBuilder()
+                            .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
+                            .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
+                            .build()));
             segment = segment.toBuilder()
                     .clearReleaseReceipts()
                     .addAllReleaseReceipts(allReceipts)
@@ -128,21 +150,44 @@ record ReleaseHandler(
         log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
     }
 
+    /** A termination precedes the upstream domains' releases, and they can recover those only from their receipts. */
+    private Segment storeLateReceipts(Segment segment, List<ByteString> receipts) {
+        List<ByteString> allReceipts =
+                ReceiptSealer.limitSize(Stream.concat(segment.getReleaseReceiptsList().stream(), receipts.stream())
+                        .distinct()
+                        .toList());
+        if (allReceipts.size() <= segment.getReleaseReceiptsCount()) {
+            return segment;
+        }
+        Segment updated = segment.toBuilder()
+                .clearReleaseReceipts()
+                .addAllReleaseReceipts(allReceipts)
+                .build();
+        log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
+        return updated;
+    }
+
     private Segment freeAllocation(
             LocalAttempt local,
             Segment committed,
             long claimedTimeS,
             List<ByteString> receipts,
+            String replacementId,
             LogRecord.Builder record) {
         long releasedAtS = local.isOrigin() ? claimedTimeS : clockGuard.boundEventTimeS(claimedTimeS);
         Segment credited = Billing.addDisruptionCredits(
                 committed, List.of(committed.getHold().getOffer()), releasedAtS);
+        ReleaseReceipt.Builder receipt = ReleaseReceipt.newBuilder()
+                .addReleaseTimesS(releasedAtS)
+                .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
+        if (local.isOrigin()) {
+            receipt.addAllDisruptions(credited.getDisruptionsList()).setReplacedBy(replacementId);
+        }
         Segment segment = credited.toBuilder()
                 .setReleasedAtS(releasedAtS)
                 .setCreditPending(!local.isLast())
                 .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
-                .addReleaseReceipts(
-                        sealer.sealRelease(local.key(), List.of(releasedAtS), credited.getExtraCreditsMicrosList()))
+                .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
                 .build();
         ReleaseRecord release = local.isLast()
                 ? createCreditRecord(local, segment)

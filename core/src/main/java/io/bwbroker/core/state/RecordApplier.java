@@ -40,6 +40,7 @@ record RecordApplier(
             case RELEASE -> applyRelease(record.getRelease(), transaction);
             case FREED_SEGMENT -> applyFreedSegment(record.getFreedSegment(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
+            case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
@@ -168,6 +169,11 @@ record RecordApplier(
         events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         transaction.delete(StoreKeys.createAllocationKey(
                 hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
+    }
+
+    private void applyLateReceipts(Segment segment, Transaction transaction) {
+        witnesses.addRelease(segment, transaction);
+        transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
     }
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {

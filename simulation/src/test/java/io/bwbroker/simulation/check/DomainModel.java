@@ -178,6 +178,16 @@ public final class DomainModel {
         }
     }
 
+    private static boolean addsOnlyReceipts(Segment previous, Segment segment) {
+        int previousCount = previous.getReleaseReceiptsCount();
+        return previous.hasReleasedAtS()
+                && segment.getReleaseReceiptsCount() > previousCount
+                && segment.equals(previous.toBuilder()
+                        .addAllReleaseReceipts(segment.getReleaseReceiptsList()
+                                .subList(previousCount, segment.getReleaseReceiptsCount()))
+                        .build());
+    }
+
     private void putSegment(ByteString attemptKey, Segment segment) {
         Segment previous = segments.put(attemptKey, segment);
         Attempt attempt = Envelope.parseAttempt(attemptKey);
@@ -187,7 +197,8 @@ public final class DomainModel {
                                 && !previous.hasReleasedAtS()
                                 && (segment.hasReleasedAtS()
                                         || (segment.getAllocationFreed() && !previous.getAllocationFreed())))
-                        || (previous.getCreditPending() && previous.getReleasedAtS() == segment.getReleasedAtS()),
+                        || (previous.getCreditPending() && previous.getReleasedAtS() == segment.getReleasedAtS())
+                        || addsOnlyReceipts(previous, segment),
                 "%s replaces the tombstone %s with %s",
                 id,
                 previous,
