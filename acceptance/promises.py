@@ -304,8 +304,9 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> 
     disrupted_micros = fee_micros + usage_micros - usage_micros * (duration_s - unused_s) // duration_s
     if any(item["start"] < item.get("end", "~") for item in reservation.get("disruptions", [])):
         return disrupted_micros
-    # A termination that loses the race with a release still counts in the domains that it reached first.
-    if reservation["reservation_id"] in record.termination_sent_s:
+    # A termination that loses the race with a release counts in the domains that it has reached, and so does an outage
+    # that is withdrawn during a replacement.
+    if reservation["reservation_id"] in record.termination_sent_s or "disruptions" in reservation:
         if reservation["credit_micros_by_domain"][domain_id] == disrupted_micros:
             return disrupted_micros
     replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "", {})

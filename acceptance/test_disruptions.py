@@ -167,10 +167,7 @@ class RestoredDisruptionTest(DisruptionTestCase):
         self.check_restore("b")
 
 
-class LeavingTest(DisruptionTestCase):
-    def tearDown(self):
-        """A write-off leaves the ledgers different on purpose."""
-
+class WriteOffTest(DisruptionTestCase):
     def test_written_off_neighbour_returns(self):
         b, z = self.domains["b"], self.domains["z"]
         feed = self.assert_confirmed(path=B_PATH, mbps=12_000)
@@ -186,6 +183,7 @@ class LeavingTest(DisruptionTestCase):
         for path in ("links/a-b", "descriptors/a"):
             self.assert_problem(call_operator(b, "DELETE", path), 409)
 
+        self.cluster.record.termination_sent_s[feed["reservation_id"]] = time.monotonic()
         answer = self.assert_status(call_operator(b, "POST", "write-offs", write_off), 200)
         self.assertEqual((answer["hold_count"], answer["allocation_count"]), (1, 1))
         wait_until("z is free", lambda: not z.read_listing("holds") + z.read_listing("allocations"))
@@ -198,6 +196,8 @@ class LeavingTest(DisruptionTestCase):
         self.run_command("audit")
         self.run_command("reconcile")
 
+
+class RemovalTest(DisruptionTestCase):
     def test_removed_link_and_site_are_not_sold(self):
         b, c = self.domains["b"], self.domains["c"]
         feed = self.assert_confirmed(path=C_PATH)
