@@ -37,6 +37,8 @@ public final class TerminationHandler {
     /** Keeps a write-off from occupying the state thread. */
     private static final int BATCH_SIZE = 256;
 
+    private static final long RECOVERY_POLL_INTERVAL_MS = 1000;
+
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
@@ -61,11 +63,22 @@ public final class TerminationHandler {
         this.environment = environment;
         this.participant = participant;
         this.notices = notices;
-        reader.readHistory(
-                history -> history.listRows(Table.TERMINATION, Termination.parser()),
-                terminations -> terminations.stream()
-                        .filter(termination -> !termination.getComplete())
-                        .forEach(this::announce));
+        announceStoredTerminations(-1);
+    }
+
+    /** A recovery can return more of them. {@code announcedCount} is the number of recovered records at the last reading. */
+    private void announceStoredTerminations(long announcedCount) {
+        long recoveredCount = state.getHeader().getRecoveredCount();
+        if (recoveredCount != announcedCount) {
+            reader.readHistory(
+                    history -> history.listRows(Table.TERMINATION, Termination.parser()),
+                    terminations -> terminations.stream()
+                            .filter(termination -> !termination.getComplete())
+                            .forEach(this::announce));
+        }
+        if (state.findRecoveryState() != null) {
+            scheduler.schedule(RECOVERY_POLL_INTERVAL_MS, () -> announceStoredTerminations(recoveredCount));
+        }
     }
 
     public void terminate(String actor, String reservationId, String reason, PendingCall<Termination> call) {

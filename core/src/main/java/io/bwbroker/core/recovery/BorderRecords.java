@@ -106,8 +106,11 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         ReleaseReceipt ownRelease = ReleaseReceipt.getDefaultInstance();
         for (ByteString sealed : releaseReceipts) {
             ReleaseReceipt release = sealer.openRelease(local.key(), sealed);
-            if (release.getReleaseTimesSCount() > timesS.size()) {
+            // Only the receipt that freed the allocation states the cause.
+            if (release.getReleaseTimesSCount() == 1) {
                 ownRelease = release;
+            }
+            if (release.getReleaseTimesSCount() > timesS.size()) {
                 timesS = new ArrayList<>(release.getReleaseTimesSList());
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
             }

@@ -4,6 +4,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
@@ -14,10 +15,12 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Termination;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +103,23 @@ record RecordAdopter(
                         local, record.receipt(), segment, record.ownRelease().getReplacedBy())
                 : LogRecord.newBuilder();
         participant.forgetAttempt(local);
+        appendLostTermination(record);
         log.append(logRecord.setAdoption(adoption)).markAwaited();
         return null;
+    }
+
+    /** The origin may not have heard of it, and would keep showing the reservation as booked. */
+    private void appendLostTermination(VerifiedRecord record) {
+        LocalAttempt local = record.local();
+        for (Disruption disruption : record.ownRelease().getDisruptionsList()) {
+            if (Disruptions.isTerminationBy(disruption, local.getDomain())) {
+                log.append(LogRecord.newBuilder()
+                        .setTermination(Termination.newBuilder()
+                                .setReservationId(local.getReservationId())
+                                .setAttempt(local.key())
+                                .setDisruption(disruption)));
+            }
+        }
     }
 
     /** A segment without a hold is a tombstone, which stands: this domain has aborted the attempt. */

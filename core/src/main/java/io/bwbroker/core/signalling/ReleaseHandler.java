@@ -182,6 +182,10 @@ record ReleaseHandler(
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         if (local.isOrigin()) {
             receipt.addAllDisruptions(credited.getDisruptionsList()).setReplacedBy(replacementId);
+        } else {
+            credited.getDisruptionsList().stream()
+                    .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))
+                    .forEach(receipt::addDisruptions);
         }
         Segment segment = credited.toBuilder()
                 .setReleasedAtS(releasedAtS)

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.RecoveryChecker;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
@@ -57,6 +59,7 @@ class RandomRollbackTest {
         private final RecoveryChecker checker;
         private final List<Request> requests = new ArrayList<>();
         private final List<Request> releases = new ArrayList<>();
+        private final List<Runnable> terminations = new ArrayList<>();
 
         Run(long seed) {
             random = new Random(new SplittableRandom(~seed).nextLong());
@@ -112,6 +115,7 @@ class RandomRollbackTest {
             scheduler.runForMs(15_000);
             // A release that no neighbour had received is lost. Its client has no answer, and so repeats it.
             releases.forEach(request -> checker.release(request.originId, request.id));
+            terminations.forEach(Runnable::run);
             scheduler.runForMs(15_000);
         }
 
@@ -139,7 +143,7 @@ class RandomRollbackTest {
         }
 
         private void makeCall() {
-            int kind = requests.isEmpty() ? 0 : random.nextInt(13);
+            int kind = requests.isEmpty() ? 0 : random.nextInt(15);
             if (kind < 5) {
                 List<String> domainIds = federation.getSpec().listDomainIds();
                 int originIndex = random.nextInt(domainIds.size());
@@ -154,6 +158,14 @@ class RandomRollbackTest {
                 sendRequest(requests.getLast());
             } else if (kind < 7) {
                 sendRequest(scheduler.drawElement(requests));
+            } else if (kind >= 13) {
+                Request request = scheduler.drawElement(requests);
+                String reservationId = CheckedClient.getReservationId(request.originId, request.id);
+                String domainId = scheduler.drawElement(federation.getSpec().listDomainIds());
+                terminations.add(() -> checker.<Termination>callLeader(
+                        domainId,
+                        (node, callback) -> node.getBroker().terminate("operator", reservationId, "unpaid", callback)));
+                terminations.getLast().run();
             } else if (kind >= 10) {
                 Request old = scheduler.drawElement(requests);
                 ReservationRequest parameters = ReservationRequest.newBuilder()

@@ -18,6 +18,10 @@ public final class Disruptions {
         return disruption.getLink().isEmpty();
     }
 
+    public static boolean isTerminationBy(Disruption disruption, String domainId) {
+        return isTermination(disruption) && disruption.getDomain().equals(domainId);
+    }
+
     public static boolean overlaps(Disruption disruption, long startS, long endS) {
         return Math.max(startS, disruption.getStartS()) < Math.min(endS, disruption.getEndS());
     }
