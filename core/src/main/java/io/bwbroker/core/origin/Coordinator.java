@@ -150,12 +150,14 @@ public final class Coordinator implements OriginListener {
                 .orElse(null);
     }
 
-    /** Returns whether the reservation is {@code RELEASING}, but a state that a rollback has lost may have shown it as released. */
+    /** Returns whether the reservation is being released or replaced, and a state that a rollback has lost may have shown it as released. */
     boolean mayBeReleased(ByteString reservationKey) {
-        Reservation open = scheduler.getMonotonicMs() < uncertainReleasesUntilMs
-                ? state.findOpenReservation(reservationKey)
-                : null;
-        return open != null && open.getPhase() == Reservation.Phase.RELEASING;
+        if (scheduler.getMonotonicMs() >= uncertainReleasesUntilMs) {
+            return false;
+        }
+        Reservation open = state.findOpenReservation(reservationKey);
+        return (open != null && open.getPhase() == Reservation.Phase.RELEASING)
+                || state.findUndecidedChange(reservationKey) != null;
     }
 
     Relations getRelations() {
@@ -336,7 +338,8 @@ public final class Coordinator implements OriginListener {
                     || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
                 continue;
             }
-            if (reservation.getPhase() == Reservation.Phase.RELEASING) {
+            if (reservation.getPhase() == Reservation.Phase.RELEASING
+                    || reservation.getRequest().hasReplaces()) {
                 uncertainReleasesUntilMs = scheduler.getMonotonicMs() + UNCERTAIN_RELEASE_TIMEOUT_MS;
             }
             LocalAttempt inherited = attemptsByReservation.get(key);

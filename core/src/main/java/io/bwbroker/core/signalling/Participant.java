@@ -119,7 +119,7 @@ public final class Participant implements NeighbourListener {
 
     /** Releases the attempt in this domain and downstream, without a word from upstream. */
     public void terminate(LocalAttempt local, Disruption termination) {
-        releases.onRelease(local, termination.getStartS(), List.of(), List.of(termination), LogRecord.newBuilder());
+        releases.terminate(local, termination);
         holds.scheduleQueueCheck();
     }
 

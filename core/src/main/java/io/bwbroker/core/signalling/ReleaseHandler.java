@@ -57,6 +57,31 @@ record ReleaseHandler(
         } else if (segment.getDisruptionsList().stream().anyMatch(Disruptions::isTermination)) {
             segment = storeLateReceipts(segment, receipts);
         }
+        continueRelease(local, segment, disruptions);
+    }
+
+    /** Releases in this domain, which is not the origin, and downstream. */
+    void terminate(LocalAttempt local, Disruption termination) {
+        Segment segment = log.findSegment(local.key());
+        if (segment == null || !segment.hasHold()) {
+            return;
+        }
+        if (!segment.hasReleasedAtS()) {
+            segment = freeAllocation(
+                    local,
+                    segment.toBuilder()
+                            .addDisruptions(termination)
+                            .setAwaitsUpstreamRelease(true)
+                            .build(),
+                    termination.getStartS(),
+                    List.of(),
+                    "",
+                    LogRecord.newBuilder());
+        }
+        continueRelease(local, segment, List.of());
+    }
+
+    private void continueRelease(LocalAttempt local, Segment segment, List<Disruption> disruptions) {
         if (!segment.getCreditPending()) {
             onReleased(local, Signal.getDefaultInstance());
         }
@@ -142,6 +167,9 @@ record ReleaseHandler(
                     .build();
             log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
         }
+        if (segment.getAwaitsUpstreamRelease()) {
+            return;
+        }
         Signal released = createSignal(Signal.Type.RELEASED, local)
                 .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
                 .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
@@ -156,13 +184,12 @@ record ReleaseHandler(
                 ReceiptSealer.limitSize(Stream.concat(segment.getReleaseReceiptsList().stream(), receipts.stream())
                         .distinct()
                         .toList());
-        if (allReceipts.size() <= segment.getReleaseReceiptsCount()) {
+        Segment.Builder builder = segment.toBuilder().clearAwaitsUpstreamRelease();
+        allReceipts.stream().skip(segment.getReleaseReceiptsCount()).forEach(builder::addReleaseReceipts);
+        Segment updated = builder.build();
+        if (updated.equals(segment)) {
             return segment;
         }
-        Segment updated = segment.toBuilder()
-                .clearReleaseReceipts()
-                .addAllReleaseReceipts(allReceipts)
-                .build();
         log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
         return updated;
     }

@@ -181,8 +181,9 @@ public final class DomainModel {
     private static boolean addsOnlyReceipts(Segment previous, Segment segment) {
         int previousCount = previous.getReleaseReceiptsCount();
         return previous.hasReleasedAtS()
-                && segment.getReleaseReceiptsCount() > previousCount
+                && segment.getReleaseReceiptsCount() >= previousCount
                 && segment.equals(previous.toBuilder()
+                        .clearAwaitsUpstreamRelease()
                         .addAllReleaseReceipts(segment.getReleaseReceiptsList()
                                 .subList(previousCount, segment.getReleaseReceiptsCount()))
                         .build());
