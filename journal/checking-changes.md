@@ -37,3 +37,18 @@ loop of 100 to 300 setups/s from two customers, to random nodes, with a p99 of 3
 | An old copy of a follower, while the leader is paused | No leader until the paused one returned |
 | Restore under load | 1,802 records recovered. `audit` reports the capacity refusals whose decisions were lost. |
 | Clocks 6 days ahead for 68 s; origins 6 hours behind | Refused with `clock_skew`, and a capacity cut got 409. Normal at once with the right time. |
+
+## Outages, terminations and events
+
+| Fault | Cause | Decision |
+| --- | --- | --- |
+| A restored origin showed a reservation as booked that another carrier had terminated. | The same as above: a released segment dropped the receipts of the `RELEASE`. | Store them, in a record of their own. The terminating domain sends `RELEASED` only after that `RELEASE`, which the origin would otherwise stop repeating. |
+| A restored domain recovered its termination's release, and never told the origin. | The termination's row was lost. | The receipt has the termination, and the recovery announces it again. |
+| A carrier kept its setup fee although its link was out. | The origin learnt of the outage after a replacement had been held. | `RELEASE` carries the later outage too. |
+
+With terminations in `RandomRollbackTest`, the seeds 2872 and 7946 of 10,000 still fail. In both a rolled-back domain releases again before the
+scan returns its first release, and its credit differs by one micro from the one that its neighbour has.
+
+On the separate machines, four domains took 12,894 requests with groups, replacements, 121 outages and 205 terminations, during partitions, pauses and
+power losses. Neither the record nor its 41,339 events broke a promise. An outage under 5,000 feeds, beside 200 setups/s, had all reported in 1.4, 2.2 and
+1.6 s and all rerouted in 7.9, 9.1 and 8.4 s, with three nodes on each 2-core machine and before reroutes were paced.

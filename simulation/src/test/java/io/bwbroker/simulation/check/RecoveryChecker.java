@@ -63,6 +63,10 @@ public final class RecoveryChecker implements Observer {
                 (node, callback) -> node.getBroker().release(CheckedClient.CUSTOMER, requestId, callback));
     }
 
+    public boolean wasConfirmed(String originId, String requestId) {
+        return confirmations.containsKey(CheckedClient.getReservationId(originId, requestId));
+    }
+
     public ClientCall<RecoveryReport> getRecovery(String domainId) {
         return callLeader(domainId, (node, callback) -> node.getBroker().getRecovery(callback));
     }

@@ -116,6 +116,15 @@ class RandomRollbackTest {
             // A release that no neighbour had received is lost. Its client has no answer, and so repeats it.
             releases.forEach(request -> checker.release(request.originId, request.id));
             terminations.forEach(Runnable::run);
+            if (domain.getLeader().getBroker().getLocalView().getCounts().hasRecovery()) {
+                // So is a replacement, and the room that it had freed may have been sold. Its client releases the old
+                // one.
+                requests.stream()
+                        .filter(request -> request.originId.equals(domain.getId())
+                                && request.parameters.hasReplaces()
+                                && !checker.wasConfirmed(request.originId, request.id))
+                        .forEach(request -> checker.release(request.originId, request.parameters.getReplaces()));
+            }
             scheduler.runForMs(15_000);
         }
 
