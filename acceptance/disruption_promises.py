@@ -12,7 +12,7 @@ Feeds = dict[tuple[str, str], list[Json]]
 
 
 def check_reports(record: Record) -> Iterator[str]:
-    """Whatever an outage affects is replaced, or is impaired with a final refusal of its reroute. This takes some time."""
+    """Whatever an outage affects is replaced, or is impaired with a final refusal of its reroute."""
     refused_ids = {
         get_related_id(reroute, "replaces")
         for reroute in filter(is_reroute, list_by_outcome(record, "refused"))

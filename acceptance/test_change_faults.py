@@ -1,4 +1,4 @@
-"""Replacements, groups, labels, outages and terminations in the traffic while nodes are killed, paused and partitioned."""
+"""Replacements, groups, labels, outages and terminations, while nodes are killed, paused and partitioned."""
 
 import time
 import unittest
