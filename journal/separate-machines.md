@@ -222,3 +222,58 @@ leader, the current commit is 7 to 12% slower than the old one; we did not bisec
 
 The first attempt found that `bwbroker node` exited at once with code 0, since `4613964`. `c64db21` fixes it; these runs started the
 node's main class directly.
+
+## The full federation at `7af7add`
+
+The same layout and commands as for `d6b572f`, on other machines, so this is no controlled comparison. Commits `3b82238` and
+`7965dbf`, which change the origin's queue, came after these runs.
+
+### Latency against the floor
+
+The mean path has 4.04 hops. Round trips and syncs were measured as before, but only without load.
+
+| | Floor in ms | p50 | p99 | Median p50 / floor |
+| --- | --- | --- | --- | --- |
+| No added delay | 2 x 4.04 x 3.02 + 2 x 3.99 + 2.4 = 34.7 | 54.5, 51.0, 49.9, 56.6, 60.0, 55.5, 49.7 | 91, 92, 80, 97, 106, 95, 77 | **1.57, a miss** |
+| With delay | 2 x (40.9 + 20.9 + 2.04 x 2.74) + 2 x 3.54 + 2.5 = 144.5 | 154.0, 151.8, 153.7, 155.6 | 184, 178, 181, 186 | **1.07** |
+
+Each row is one new federation. Its first burst lasted 20 s and followed the preload of 80,000. The others used `--separate-windows`,
+for 10 s in the first row and 15 s in the second. One machine was still training its AOT cache during the first row's probe. Without
+that machine the floor is 33.3 ms and the ratio 1.64.
+
+### The highest rate
+
+Three sweeps with bursts of 5 s on the first federation, without added delay. There was no election and no refusal. The audit of its
+1,493,865 reservations and their whole history was clean.
+
+| Offered setups/s | p99 in ms | Goodput | Shed | p99 with `ioThreads=true` |
+| --- | --- | --- | --- | --- |
+| 6,000 | 88, 86, 85 | All | None | |
+| 8,000 | 100, 90, 97 | All | None | |
+| **10,000** | **214, 119, 129** | All | None | 127, 282, 146 |
+| 12,000 | 1,277, 344, 238 | 11,000 to 11,800 | None | 953, 285, 265 |
+| 15,000 | 4,289, 3,494, 3,580 | 11,300 to 12,000 | Up to 0.01% | 4,661, 2,277, 4,207 |
+| 18,000 | 4,620, 4,661, 4,547 | 11,300 to 12,500 | 1.2 to 2.5% | 4,809, 4,633, 4,510 |
+
+Above the limit, `d6b572f` shed up to 33% and had a p99 of at most 2.1 s. This commit sheds less, and requests wait longer.
+
+A further burst of 12,000/s for 12 s had a p99 of 162 ms. In it the leader of `d01` used 92% of a core, and the machines were 20 to 88%
+idle. We expected that moving I/O off the state thread would raise the limit. It did not: the last column is from another new
+federation, which was not audited.
+
+### Power loss at peak
+
+At 3,000 setups/s with the added delay and `--scale 0.1`. The usual median is 154 ms, and the usual maximum of a second 217 ms. A burst
+of 75 s lost one machine of each group, 13 s apart. They were restarted before the second burst.
+
+| The lost machine led | Slowest request in ms | Above the usual median (goal 700) | Slowest with `fetchTimeoutMs=300` and `heartbeatIntervalMs=100` |
+| --- | --- | --- | --- |
+| `d01` and 3 to 7 other transit domains | 1,131; 1,204 | **977; 1,050** | 768 |
+| 7 to 11 origins, `d35` among them | 1,139; 1,479 | **985; 1,325** | 950 |
+| 3 to 5 destinations | 848; 782 | 694; 628 | 586 |
+
+Four of the six losses miss the goal. No request was refused or unanswered, and the audit of 724,653 reservations and their whole
+history was clean.
+
+The last column is from a new federation, one loss each, and its audits were clean too. It held 21 elections for 21 lost leaders. The
+shorter timeout meets the goal except for the origins. We did not try it on a saturated machine, where it may cause needless elections.
