@@ -45,6 +45,7 @@ loop of 100 to 300 setups/s from two customers, to random nodes, with a p99 of 3
 | A restored origin showed a reservation as booked that another carrier had terminated. | The same as above: a released segment dropped the receipts of the `RELEASE`. | Store them, in a record of their own. The terminating domain sends `RELEASED` only after that `RELEASE`, which the origin would otherwise stop repeating. |
 | A restored domain recovered its termination's release, and never told the origin. | The termination's row was lost. | The receipt has the termination, and the recovery announces it again. |
 | A carrier kept its setup fee although its link was out. | The origin learnt of the outage after a replacement had been held. | `RELEASE` carries the later outage too. |
+| A reroute cost one setup fee more than the original, in one of three runs on separate machines. | The outage was withdrawn between the start of the reroute and its attempt. | The withdrawal waits for the outcome of the reroute. |
 
 With terminations in `RandomRollbackTest`, the seeds 2872 and 7946 of 10,000 still fail. In both a rolled-back domain releases again before the
 scan returns its first release, and its credit differs by one micro from the one that its neighbour has.
@@ -52,3 +53,4 @@ scan returns its first release, and its credit differs by one micro from the one
 On the separate machines, four domains took 12,894 requests with groups, replacements, 121 outages and 205 terminations, during partitions, pauses and
 power losses. Neither the record nor its 41,339 events broke a promise. An outage under 5,000 feeds, beside 200 setups/s, had all reported in 1.4, 2.2 and
 1.6 s and all rerouted in 7.9, 9.1 and 8.4 s, with three nodes on each 2-core machine and before reroutes were paced.
+With pacing, they were reported in 1.3 to 1.4 s and rerouted in 10.2 to 11.9 s, and the median of the other setups fell from 168 to 203 ms to 109 to 158 ms.

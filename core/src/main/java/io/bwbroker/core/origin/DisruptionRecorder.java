@@ -66,11 +66,26 @@ public final class DisruptionRecorder {
                 answer.run();
             } else if (Disruptions.isTermination(disruption)) {
                 terminate(key, reservation, disruption, answer);
-            } else if (reservation.getPhase() != Reservation.Phase.COMMITTING) {
+            } else if (reservation.getPhase() != Reservation.Phase.COMMITTING
+                    && !shortensOutageOfReroute(key, reservation, disruption)) {
                 recordOutage(key, reservation, disruption);
                 answer.run();
             }
         });
+    }
+
+    /** The price limit of a reroute counts on the credit for the outage, so a withdrawal waits for its outcome. */
+    private boolean shortensOutageOfReroute(ByteString key, Reservation reservation, Disruption outage) {
+        ByteString changeKey = state.findUndecidedChange(key);
+        Reservation change = changeKey == null ? null : state.findOpenReservation(changeKey);
+        return change != null
+                && change.getRequest().getReroute()
+                && reservation.getDisruptionsList().stream()
+                        .anyMatch(known -> isSameOutage(known, outage) && outage.getEndS() < known.getEndS());
+    }
+
+    private static boolean isSameOutage(Disruption a, Disruption b) {
+        return a.getDomain().equals(b.getDomain()) && a.getSerial() == b.getSerial();
     }
 
     private void terminate(ByteString key, Reservation reservation, Disruption disruption, Runnable answer) {
@@ -102,9 +117,7 @@ public final class DisruptionRecorder {
 
     private void recordOutage(ByteString key, Reservation reservation, Disruption outage) {
         List<Disruption> disruptions = new ArrayList<>(reservation.getDisruptionsList());
-        int index = Iterables.indexOf(
-                disruptions,
-                known -> known.getDomain().equals(outage.getDomain()) && known.getSerial() == outage.getSerial());
+        int index = Iterables.indexOf(disruptions, known -> isSameOutage(known, outage));
         // An outage only ever shrinks, so the order of its notices does not matter.
         boolean changed = index < 0
                 ? Disruptions.overlaps(outage, reservation.getStartS(), reservation.getEndS())

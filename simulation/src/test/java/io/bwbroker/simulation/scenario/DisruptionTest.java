@@ -68,6 +68,33 @@ class DisruptionTest {
         finish(Phase.RELEASED);
     }
 
+    @Test
+    void outageThatIsWithdrawnDuringTheRerouteIsStillCredited() {
+        spec.addLink("spare", "d1", "d2", Scenario.CAPACITY_MBPS);
+        keepEverything();
+        book(request()
+                .setStartS(EPOCH_S + 600)
+                .setPath(Path.newBuilder().addLinks("l0").addLinks("l1")));
+        scenario.dropTypes(Signal.Type.HOLD);
+        putOutage("d2", "l1", 1_300, 7_200);
+        scenario.runForMs(500);
+        this.<Boolean>call("d2", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        scenario.runForMs(500);
+
+        // The next leader makes a new attempt.
+        scenario.crashLeader("d0");
+        scenario.federation.heal();
+        scenario.dropTypes();
+        scenario.runForMs(5_000);
+
+        Reservation rerouted = get(get("old").getReplacedBy());
+        assertThat(sumCredits("old")).isEqualTo(rerouted.getTotalMicros());
+        assertThat(get("old").getDisruptionsList())
+                .extracting(Disruption::getEndS)
+                .containsExactly(EPOCH_S + 7_200);
+        finish(Phase.RELEASED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void dearerRouteNeedsAPriceLimitThatCoversIt(boolean generous) {
