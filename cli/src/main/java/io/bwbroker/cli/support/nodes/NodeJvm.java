@@ -58,10 +58,10 @@ public final class NodeJvm {
     private static final List<String> DEDICATED_MACHINE_FLAGS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");
 
-    /** An entry costs each of its nodes about 0.45 ms of CPU, so this keeps replication to a third of the processors. */
-    private static final double ENTRY_INTERVAL_MS_PER_NODE_AND_CORE = 1.35;
+    /** An entry costs each of its nodes about 0.45 ms of CPU, so this keeps replication to under a quarter of the processors. */
+    private static final double ENTRY_INTERVAL_MS_PER_NODE_AND_CORE = 2.0;
 
-    private static final int MAX_ENTRY_INTERVAL_MS = 10;
+    private static final int MAX_ENTRY_INTERVAL_MS = 15;
 
     private final Installation installation;
     private final List<String> extraFlags;

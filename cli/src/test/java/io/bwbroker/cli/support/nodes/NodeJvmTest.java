@@ -16,13 +16,13 @@ class NodeJvmTest {
     @Test
     void entryIntervalFollowsTheNodesPerCoreOfOneMachine() {
         assertThat(NodeJvm.computeEntryIntervalMs(listHosts("127.1.1.", 240, 240), 32))
-                .isEqualTo(10);
+                .isEqualTo(15);
         assertThat(NodeJvm.computeEntryIntervalMs(listHosts("127.1.1.", 18, 18), 32))
-                .isZero();
+                .isEqualTo(1);
         assertThat(NodeJvm.computeEntryIntervalMs(listHosts("127.1.1.", 240, 240), 2))
-                .isEqualTo(10);
+                .isEqualTo(15);
         assertThat(NodeJvm.computeEntryIntervalMs(listHosts("10.0.0.", 240, 15), 8))
-                .isEqualTo(2);
+                .isEqualTo(4);
     }
 
     @Test
