@@ -14,6 +14,9 @@ public final class SyncTimer {
 
     private static final int START_DELAY_SAMPLE_COUNT = 64;
 
+    /** Twice the longest entry interval. A longer gap between syncs ends a peak, whose delays must not slow the next burst. */
+    private static final long START_DELAY_LIFETIME_MS = 80;
+
     private final LongSupplier monotonicNanos;
     private long latestMs;
     private long secondLatestMs;
@@ -45,8 +48,8 @@ public final class SyncTimer {
     }
 
     /** Records how long the idle background thread took to wake up for a sync. Only that thread calls it. */
-    public void recordStartDelay(long delayNanos) {
-        long meanNanos = meanStartDelayNanos;
+    public synchronized void recordStartDelay(long delayNanos) {
+        long meanNanos = getMsSinceLastEvent() > START_DELAY_LIFETIME_MS ? 0 : meanStartDelayNanos;
         meanStartDelayNanos =
                 meanNanos + (Math.min(delayNanos, MAX_START_DELAY_NANOS) - meanNanos) / START_DELAY_SAMPLE_COUNT;
     }
