@@ -210,14 +210,16 @@ public final class CustomerHandler {
         }
     }
 
+    /** Only one undecided change of a reservation is listed, so a member of a group stands for its siblings too. */
+    private static boolean mayReplace(Reservation change, Reservation reservation) {
+        return !change.getGroupId().isEmpty()
+                || change.getRequest().getReplaces().equals(reservation.getRequestId());
+    }
+
     private void startRelease(ByteString key, PendingCall<Reservation> call) {
         Reservation reservation = getExisting(key);
         Operation replacement = findUndecidedChange(key);
-        if (replacement != null
-                && getExisting(replacement.reservationKey)
-                        .getRequest()
-                        .getReplaces()
-                        .equals(reservation.getRequestId())) {
+        if (replacement != null && mayReplace(getExisting(replacement.reservationKey), reservation)) {
             replacement.addListener(call, _ -> startRelease(key, call));
             return;
         }
