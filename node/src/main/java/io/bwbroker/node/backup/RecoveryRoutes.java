@@ -8,15 +8,13 @@ import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
-import io.bwbroker.node.json.Field;
 import io.bwbroker.node.json.Json;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import java.util.List;
 import java.util.Locale;
 
 /** The operator calls that show the recovery from a restore or a rollback, and end the suspension. */
 public record RecoveryRoutes(BrokerService broker) {
-    private static final Field<Boolean> FORCE = Field.ofBoolean("force");
 
     public void addTo(RouteTable routes) {
         routes.add(new Route("GET", "/v1/domain/recovery", OPERATOR, this::getRecovery));
@@ -28,7 +26,9 @@ public record RecoveryRoutes(BrokerService broker) {
     }
 
     private void resumeAdmission(ApiCall call) {
-        boolean force = JsonBody.parse(call.getBody(), FORCE).getOrDefault(FORCE, false);
+        boolean force = JsonReader.parseBody(call.getBody(), List.of("force"))
+                .getField("force")
+                .getBooleanOrFalse();
         call.<RecoveryReport>callBroker(
                 callback -> broker.resumeAdmission(call.getCredential().getId(), force, callback),
                 report -> call.respond(createResponse(report)));

@@ -1,88 +1,75 @@
 package io.bwbroker.node.documents;
 
-import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.node.json.Field;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.AddLink;
 import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.NodeAddress;
+import java.util.List;
 
 /** Parses the flat bodies of operator calls. {@code id} comes from the path. */
 public final class ConfigRequests {
-    private static final Field<Long> CAPACITY = Field.ofInteger("capacity_mbps");
-    private static final Field<String> A = Field.ofString("a");
-    private static final Field<String> B = Field.ofString("b");
-    private static final Field<Boolean> ONE_WAY = Field.ofBoolean("one_way");
-    private static final Field<String> LINK = Field.ofString("link");
-    private static final Field<Long> START = Field.ofTime("start");
-    private static final Field<Long> END = Field.ofTime("end");
-    private static final Field<String> ID = Field.ofString("id");
-    private static final Field<String> CUSTOMER = Field.ofString("customer");
-    private static final Field<String> HOST = Field.ofString("host");
-    private static final Field<Long> API_PORT = Field.ofInteger("api_port");
-    private static final Field<Long> PEER_PORT = Field.ofInteger("peer_port");
 
     private ConfigRequests() {}
 
     public static LinkCapacity parseCapacity(String id, byte[] bytes) {
         return LinkCapacity.newBuilder()
                 .setId(id)
-                .setCapacityMbps(JsonBody.parse(bytes, CAPACITY).getRequired(CAPACITY))
+                .setCapacityMbps(JsonReader.parseBody(bytes, List.of("capacity_mbps"))
+                        .getField("capacity_mbps")
+                        .getLong())
                 .build();
     }
 
     public static AddLink parseLink(String id, byte[] bytes) {
-        JsonBody body = JsonBody.parse(bytes, A, B, ONE_WAY, CAPACITY);
+        JsonReader body = JsonReader.parseBody(bytes, List.of("a", "b", "one_way", "capacity_mbps"));
         return AddLink.newBuilder()
                 .setLink(Link.newBuilder()
                         .setId(id)
-                        .setA(body.getRequired(A))
-                        .setB(body.getRequired(B))
-                        .setOneWay(body.getOrDefault(ONE_WAY, false)))
-                .setCapacityMbps(body.getRequired(CAPACITY))
+                        .setA(body.getField("a").getString())
+                        .setB(body.getField("b").getString())
+                        .setOneWay(body.getField("one_way").getBooleanOrFalse()))
+                .setCapacityMbps(body.getField("capacity_mbps").getLong())
                 .build();
     }
 
     public static MaintenanceWindow parseWindow(String id, byte[] bytes) {
-        JsonBody body = JsonBody.parse(bytes, LINK, START, END, CAPACITY);
+        JsonReader body = JsonReader.parseBody(bytes, List.of("link", "start", "end", "capacity_mbps"));
         return MaintenanceWindow.newBuilder()
                 .setId(id)
-                .setLink(body.getRequired(LINK))
-                .setStartS(body.getRequired(START))
-                .setEndS(body.getRequired(END))
-                .setCapacityMbps(body.getRequired(CAPACITY))
+                .setLink(body.getField("link").getString())
+                .setStartS(body.getField("start").getTimeS())
+                .setEndS(body.getField("end").getTimeS())
+                .setCapacityMbps(body.getField("capacity_mbps").getLong())
                 .build();
     }
 
     /** An empty {@code customer} is rejected: an unset shell variable must not yield an operator token. */
     public static Credential.Builder parseCredential(byte[] bytes, String defaultId) {
-        JsonBody body = JsonBody.parse(bytes, ID, CUSTOMER);
-        Credential.Builder credential = Credential.newBuilder().setId(body.getOrDefault(ID, defaultId));
-        body.copyValue(CUSTOMER, customer -> {
-            if (customer.isEmpty()) {
-                throw new InvalidInputException(CUSTOMER.name(), "must not be empty; omit it for an operator token");
-            }
-            credential.setCustomer(customer);
-        });
+        JsonReader body = JsonReader.parseBody(bytes, List.of("id", "customer"));
+        Credential.Builder credential =
+                Credential.newBuilder().setId(body.getField("id").getStringOrDefault(defaultId));
+        JsonReader customer = body.getField("customer");
+        if (customer.isPresent() && customer.getString().isEmpty()) {
+            throw customer.createError("must not be empty; omit it for an operator token");
+        }
+        credential.setCustomer(customer.getStringOrDefault(""));
         return credential;
     }
 
     public static NodeAddress parseAddress(String id, byte[] bytes) {
-        JsonBody body = JsonBody.parse(bytes, HOST, API_PORT, PEER_PORT);
+        JsonReader body = JsonReader.parseBody(bytes, List.of("host", "api_port", "peer_port"));
         return NodeAddress.newBuilder()
                 .setId(id)
-                .setHost(body.getRequired(HOST))
-                .setApiPort(getPort(body, API_PORT))
-                .setPeerPort(getPort(body, PEER_PORT))
+                .setHost(body.getField("host").getString())
+                .setApiPort(getPort(body.getField("api_port")))
+                .setPeerPort(getPort(body.getField("peer_port")))
                 .build();
     }
 
-    private static int getPort(JsonBody body, Field<Long> field) {
-        long port = body.getRequired(field);
-        InvalidInputException.checkRange(field.name(), port, 1, 65_535);
-        return (int) port;
+    private static int getPort(JsonReader field) {
+        return (int) field.getLong(1, 65_535);
     }
 }

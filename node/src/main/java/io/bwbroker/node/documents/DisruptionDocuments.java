@@ -2,9 +2,8 @@ package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.node.json.Field;
 import io.bwbroker.node.json.Json;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
@@ -20,27 +19,22 @@ public final class DisruptionDocuments {
     /** {@code subject} is the reservation ID of a termination, or the neighbour of a write-off. */
     public record Order(String subject, String reason) {}
 
-    private static final Field<String> LINK = Field.ofString("link");
-    private static final Field<Long> START = Field.ofTime("start");
-    private static final Field<Long> END = Field.ofTime("end");
-    private static final Field<String> REASON = Field.ofString("reason");
-
     private DisruptionDocuments() {}
 
     public static Outage parseOutage(String id, byte[] bytes) {
-        JsonBody body = JsonBody.parse(bytes, LINK, START, END);
+        JsonReader body = JsonReader.parseBody(bytes, List.of("link", "start", "end"));
         return Outage.newBuilder()
                 .setId(id)
-                .setLink(body.getRequired(LINK))
-                .setStartS(body.getRequired(START))
-                .setEndS(body.getRequired(END))
+                .setLink(body.getField("link").getString())
+                .setStartS(body.getField("start").getTimeS())
+                .setEndS(body.getField("end").getTimeS())
                 .build();
     }
 
     public static Order parseOrder(String subjectName, byte[] bytes) {
-        Field<String> subject = Field.ofString(subjectName);
-        JsonBody body = JsonBody.parse(bytes, subject, REASON);
-        return new Order(body.getRequired(subject), body.getRequired(REASON));
+        JsonReader body = JsonReader.parseBody(bytes, List.of(subjectName, "reason"));
+        return new Order(
+                body.getField(subjectName).getString(), body.getField("reason").getString());
     }
 
     public static void writeOutage(JsonGenerator json, Outage outage) throws IOException {

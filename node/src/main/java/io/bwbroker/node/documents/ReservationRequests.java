@@ -1,106 +1,94 @@
 package io.bwbroker.node.documents;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.google.common.collect.ObjectArrays;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.node.json.Field;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.ReservationRequest;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Parses the body of a reservation or quote. It checks types only; the broker validates the values. */
 public final class ReservationRequests {
-    private static final Field<String> SOURCE = Field.ofString("source");
-    private static final Field<String> DESTINATION = Field.ofString("destination");
-    private static final Field<Long> MBPS = Field.ofInteger("mbps");
-    private static final Field<Long> DURATION = Field.ofInteger("duration_s");
-    private static final Field<Long> START = Field.ofTime("start");
-    private static final Field<Long> END = Field.ofTime("end");
-    private static final Field<List<String>> PATH = Field.ofStrings("path");
-    private static final Field<Long> MAX_PRICE = Field.ofInteger("max_price_micros");
-    private static final Field<String> EXTENDS = Field.ofString("extends");
-    private static final Field<String> DIVERSE_FROM = Field.ofString("diverse_from");
-    private static final Field<List<String>> DIVERSE_FROM_PATH = Field.ofStrings("diverse_from_path");
-    private static final Field<Boolean> PROTECTABLE = Field.ofBoolean("protectable");
-    private static final Field<String> REPLACES = Field.ofString("replaces");
-    private static final Field<Map<String, String>> LABELS = Field.ofStringMap("labels");
-    private static final Field<Boolean> ALTERNATIVES = Field.ofBoolean("alternatives");
-    private static final Field<?>[] FIELDS = {
-        SOURCE,
-        DESTINATION,
-        MBPS,
-        DURATION,
-        START,
-        END,
-        PATH,
-        MAX_PRICE,
-        EXTENDS,
-        DIVERSE_FROM,
-        DIVERSE_FROM_PATH,
-        PROTECTABLE,
-        REPLACES,
-        LABELS,
-        ALTERNATIVES
-    };
-    private static final Field<String> REQUEST_ID = Field.ofString("request_id");
-    private static final Field<?>[] MEMBER_FIELDS = ObjectArrays.concat(REQUEST_ID, FIELDS);
-    private static final Field<Map<String, ReservationRequest>> MEMBERS =
-            new Field<>("reservations", ReservationRequests::readMembers);
+    private static final List<String> FIELDS = List.of(
+            "source",
+            "destination",
+            "mbps",
+            "duration_s",
+            "start",
+            "end",
+            "path",
+            "max_price_micros",
+            "extends",
+            "diverse_from",
+            "diverse_from_path",
+            "protectable",
+            "replaces",
+            "labels",
+            "alternatives");
+    private static final List<String> MEMBER_FIELDS =
+            Stream.concat(Stream.of("request_id"), FIELDS.stream()).toList();
 
     private ReservationRequests() {}
 
     public static ReservationRequest parseRequest(byte[] bytes) {
-        return createRequest(JsonBody.parse(bytes, FIELDS));
+        return createRequest(JsonReader.parseBody(bytes, FIELDS));
     }
 
     /** Returns the members by request ID, in the order of the body. */
     public static Map<String, ReservationRequest> parseGroup(byte[] bytes) {
-        return JsonBody.parse(bytes, MEMBERS).getRequired(MEMBERS);
-    }
-
-    private static Map<String, ReservationRequest> readMembers(String name, JsonParser parser) throws IOException {
-        if (parser.currentToken() != JsonToken.START_ARRAY) {
-            throw new InvalidInputException(name, "must be an array of reservations");
-        }
+        JsonReader array = JsonReader.parseBody(bytes, List.of("reservations")).getField("reservations");
         Map<String, ReservationRequest> members = new LinkedHashMap<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-            InvalidInputException.checkRange("number of " + name, members.size() + 1L, 1, Limits.MAX_GROUP_SIZE);
-            String element = name + "[" + members.size() + "]";
-            JsonBody member = JsonBody.readObject(element, parser, MEMBER_FIELDS);
-            String requestId = member.getOrDefault(REQUEST_ID, "");
-            if (requestId.isEmpty() || members.put(requestId, createRequest(member)) != null) {
-                throw new InvalidInputException(
-                        element + ".request_id", requestId.isEmpty() ? "is required" : "occurs more than once");
+        for (JsonReader member : array.getElements()) {
+            InvalidInputException.checkRange("number of reservations", members.size() + 1L, 1, Limits.MAX_GROUP_SIZE);
+            member.rejectUnknownFields(MEMBER_FIELDS);
+            JsonReader requestId = member.getField("request_id");
+            if (requestId.getString().isEmpty()) {
+                throw requestId.createError("is required");
+            }
+            if (members.put(requestId.getString(), createRequest(member)) != null) {
+                throw requestId.createError("occurs more than once");
             }
         }
         return members;
     }
 
-    private static ReservationRequest createRequest(JsonBody body) {
+    private static ReservationRequest createRequest(JsonReader body) {
         ReservationRequest.Builder request = ReservationRequest.newBuilder();
-        body.copyValue(SOURCE, request::setSource);
-        body.copyValue(DESTINATION, request::setDestination);
-        body.copyValue(MBPS, request::setMbps);
-        body.copyValue(DURATION, request::setDurationS);
-        body.copyValue(START, request::setStartS);
-        body.copyValue(END, request::setEndS);
-        body.copyValue(PATH, links -> request.setPath(Path.newBuilder().addAllLinks(links)));
-        body.copyValue(MAX_PRICE, request::setMaxPriceMicros);
-        body.copyValue(EXTENDS, request::setExtendedRequestId);
-        body.copyValue(DIVERSE_FROM, request::setDiverseFrom);
-        body.copyValue(
-                DIVERSE_FROM_PATH,
-                links -> request.setDiverseFromPath(Path.newBuilder().addAllLinks(links)));
-        body.copyValue(PROTECTABLE, request::setProtectable);
-        body.copyValue(REPLACES, request::setReplaces);
-        body.copyValue(LABELS, request::putAllLabels);
-        body.copyValue(ALTERNATIVES, request::setAlternatives);
+        for (String name : body.getFieldNames()) {
+            JsonReader field = body.getField(name);
+            if (field.isPresent()) {
+                copyField(name, field, request);
+            }
+        }
         return request.build();
+    }
+
+    private static void copyField(String name, JsonReader field, ReservationRequest.Builder request) {
+        switch (name) {
+            case "source" -> request.setSource(field.getString());
+            case "destination" -> request.setDestination(field.getString());
+            case "mbps" -> request.setMbps(field.getLong());
+            case "duration_s" -> request.setDurationS(field.getLong());
+            case "start" -> request.setStartS(field.getTimeS());
+            case "end" -> request.setEndS(field.getTimeS());
+            case "path" -> request.setPath(Path.newBuilder().addAllLinks(field.getStrings()));
+            case "max_price_micros" -> request.setMaxPriceMicros(field.getLong());
+            case "extends" -> request.setExtendedRequestId(field.getString());
+            case "diverse_from" -> request.setDiverseFrom(field.getString());
+            case "diverse_from_path" ->
+                request.setDiverseFromPath(Path.newBuilder().addAllLinks(field.getStrings()));
+            case "protectable" -> request.setProtectable(field.getBoolean());
+            case "replaces" -> request.setReplaces(field.getString());
+            case "labels" ->
+                field.getFieldNames()
+                        .forEach(key ->
+                                request.putLabels(key, field.getField(key).getString()));
+            case "alternatives" -> request.setAlternatives(field.getBoolean());
+            case "request_id" -> {} // parseGroup reads it.
+            default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);
+        }
     }
 }

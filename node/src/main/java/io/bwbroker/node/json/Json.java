@@ -29,6 +29,7 @@ public final class Json {
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(32)
                     .maxNumberLength(64)
                     .maxNameLength(256)
                     .build())

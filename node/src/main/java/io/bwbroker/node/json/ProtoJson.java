@@ -89,7 +89,7 @@ public final class ProtoJson {
         return switch (field.getType()) {
             case INT32, SINT32, SFIXED32 -> (int) value.getLong(Integer.MIN_VALUE, Integer.MAX_VALUE);
             case UINT32, FIXED32 -> (int) value.getLong(0, Integer.MAX_VALUE);
-            case INT64, SINT64, SFIXED64, FIXED64 -> value.getLong(Long.MIN_VALUE, Long.MAX_VALUE);
+            case INT64, SINT64, SFIXED64, FIXED64 -> value.getLong();
             case UINT64 -> value.getLong(0, Long.MAX_VALUE);
             case FLOAT -> (float) value.getDouble();
             case DOUBLE -> value.getDouble();

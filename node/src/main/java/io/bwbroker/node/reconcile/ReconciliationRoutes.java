@@ -15,11 +15,11 @@ import io.bwbroker.node.http.listing.LineSource;
 import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.listing.RowCursor;
 import io.bwbroker.node.http.transport.Response;
-import io.bwbroker.node.json.Field;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.reconcile.Proposal;
 import io.bwbroker.proto.reconcile.SignedStatement;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,11 +32,6 @@ public final class ReconciliationRoutes {
     private static final String PATH = "/v1/domain/reconciliations";
     /** As for a reservation, a longer run is answered with 202, so that no connection waits in silence. */
     private static final long PENDING_TIMEOUT_S = 5;
-
-    private static final Field<String> ID = Field.ofString("id");
-    private static final Field<String> NEIGHBOUR = Field.ofString("neighbour");
-    private static final Field<Long> FROM = Field.ofTime("from");
-    private static final Field<Long> TO = Field.ofTime("to");
 
     private final LocalDomain domain;
     private final Executor worker;
@@ -77,13 +72,17 @@ public final class ReconciliationRoutes {
     }
 
     private Proposal.Builder parseProposal(byte[] content) {
-        JsonBody body = JsonBody.parse(content, NEIGHBOUR, FROM, TO, ID);
+        JsonReader body = JsonReader.parseBody(content, List.of("neighbour", "from", "to", "id"));
         Proposal.Builder proposal = Proposal.newBuilder()
-                .setId(body.getOrDefault(ID, UUID.randomUUID().toString()))
+                .setId(body.getField("id").getStringOrDefault(UUID.randomUUID().toString()))
                 .setInitiator(domain.id())
-                .setResponder(body.getRequired(NEIGHBOUR));
-        body.copyValue(FROM, proposal::setFromS);
-        body.copyValue(TO, proposal::setToS);
+                .setResponder(body.getField("neighbour").getString());
+        if (body.getField("from").isPresent()) {
+            proposal.setFromS(body.getField("from").getTimeS());
+        }
+        if (body.getField("to").isPresent()) {
+            proposal.setToS(body.getField("to").getTimeS());
+        }
         Identifiers.checkName("id", proposal.getId());
         Identifiers.checkName("neighbour", proposal.getResponder());
         if (proposal.hasFromS() && proposal.hasToS() && proposal.getToS() <= proposal.getFromS()) {

@@ -13,8 +13,7 @@ import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
 import io.bwbroker.node.http.transport.Response;
-import io.bwbroker.node.json.Field;
-import io.bwbroker.node.json.JsonBody;
+import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.node.routes.metrics.Scrape;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.raft.replica.Replica;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** The calls that describe the node, its API and the federation, and the transfer of leadership. */
 public final class NodeRoutes {
     private record EncodedDirectory(Directory directory, CompletableFuture<Response> response) {}
-
-    private static final Field<String> TARGET = Field.ofString("target");
 
     private final NodeConfig config;
     private final Replica replica;
@@ -100,7 +97,9 @@ public final class NodeRoutes {
     private void transferLeadership(ApiCall call) {
         String target = call.getBody().length == 0
                 ? ""
-                : JsonBody.parse(call.getBody(), TARGET).getOrDefault(TARGET, "");
+                : JsonReader.parseBody(call.getBody(), List.of("target"))
+                        .getField("target")
+                        .getStringOrDefault("");
         List<String> nodeIds = config.members().stream().map(Member::id).toList();
         int targetIndex = nodeIds.indexOf(target);
         if (targetIndex < 0 && !target.isEmpty()) {

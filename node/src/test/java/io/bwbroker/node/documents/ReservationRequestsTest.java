@@ -64,6 +64,9 @@ class ReservationRequestsTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"colour": null}                      | colour
             {"mbps": null, "mbps": 1}             | mbps
+            {"labels": {"a": "1", "a": "2"}}      | labels.a
+            {"labels": {"a": null}}               | labels.a
+            {"path": ["l1", 1e99999999999]}       | path[1]
             {"mbps": "1"}                         | mbps
             {"mbps": 1.5}                         | mbps
             {"mbps": 9223372036854775808}         | mbps
