@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from acceptance.record import PUT_STATUSES, Call
+from acceptance.record import PUT_STATUSES, RecordedCall
 from acceptance.times import wait_until
 from acceptance.topology import Json
 
@@ -39,7 +39,7 @@ class Response:
 class DomainClient:
     """Thread-safe. `manifest` is the domain's element of cluster.json, and `calls` receives the recorded calls."""
 
-    def __init__(self, manifest: Json, calls: list[Call]) -> None:
+    def __init__(self, manifest: Json, calls: list[RecordedCall]) -> None:
         self.id: str = manifest["id"]
         self.ca_file: str = manifest["ca_file"]
         self.operator_token: str = manifest["operator_token"]
@@ -106,7 +106,9 @@ class DomainClient:
         response = self.send_once(method, path, self.customer_tokens[customer], body, **options)
         document = None if response.status == NO_RESPONSE else response.body
         reservation_id = f"{self.id}/{customer}/{request_id}"
-        self._calls.append(Call(reservation_id, method, body, sent_s, time.monotonic(), response.status, document))
+        self._calls.append(
+            RecordedCall(reservation_id, method, body, sent_s, time.monotonic(), response.status, document)
+        )
         return response
 
     def call_until_final(self, method: str, request_id: str, body: Any = None, **options: Any) -> Response:
@@ -131,7 +133,7 @@ class DomainClient:
             status = PUT_STATUSES[document["outcome"]] if document else response.status
             reservation_id = f"{self.id}/jelvane/{request_id}"
             self._calls.append(
-                Call(reservation_id, "PUT", member, sent_s, received_s, status, document, response.status)
+                RecordedCall(reservation_id, "PUT", member, sent_s, received_s, status, document, response.status)
             )
         return response
 

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate, pairwise
 
-from acceptance.record import PUT_STATUSES, Call, Record
+from acceptance.record import PUT_STATUSES, RecordedCall, Record
 from acceptance.times import parse_time
 from acceptance.topology import Json, list_links
 
@@ -36,11 +36,11 @@ def list_by_outcome(record: Record, outcome: str) -> list[Json]:
     return [reservation for reservation in record.reservations.values() if reservation["outcome"] == outcome]
 
 
-def get_outcome(call: Call) -> str | None:
+def get_outcome(call: RecordedCall) -> str | None:
     return call.response.get("outcome") if call.response else None
 
 
-def find_first_times(calls: Iterable[Call], get_time: Callable[[Call], float]) -> dict[str, float]:
+def find_first_times(calls: Iterable[RecordedCall], get_time: Callable[[RecordedCall], float]) -> dict[str, float]:
     """Returns the earliest time for each reservation ID, with infinity as the default."""
     times: dict[str, float] = defaultdict(lambda: math.inf)
     for call in calls:
@@ -111,10 +111,12 @@ def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) ->
         changes.append((old_ids, change_holds))
     for old_ids, change_holds in changes:
         holds_by_link = group_by_link(change_holds)
-        for link_id, olds in group_by_link(old for old in allocations if old["reservation_id"] in old_ids).items():
-            times = {load[field] for load in olds + holds_by_link[link_id] for field in ("start", "end")}
+        for link_id, old_allocations in group_by_link(
+            old for old in allocations if old["reservation_id"] in old_ids
+        ).items():
+            times = {load[field] for load in old_allocations + holds_by_link[link_id] for field in ("start", "end")}
             for start, end in pairwise(sorted(times)):
-                mbps = min(compute_peak_mbps(loads, start, end) for loads in (olds, holds_by_link[link_id]))
+                mbps = min(compute_peak_mbps(loads, start, end) for loads in (old_allocations, holds_by_link[link_id]))
                 yield {"links": [link_id], "mbps": -mbps, "start": start, "end": end}
 
 

@@ -10,7 +10,7 @@ PUT_STATUSES = {"confirmed": 201, "refused": 409, "pending": 202}
 
 
 @dataclass
-class Call:
+class RecordedCall:
     reservation_id: str
     method: str
     request: Any
@@ -53,7 +53,7 @@ class Outage:
 @dataclass
 class Record:
     topology: Topology
-    calls: list[Call] = field(default_factory=list)
+    calls: list[RecordedCall] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     termination_sent_s: dict[str, float] = field(default_factory=dict)

@@ -99,10 +99,10 @@ class DisruptionTest(DisruptionTestCase):
     def test_reroute_stays_diverse_and_within_the_price(self):
         feed = self.assert_confirmed(path=B_PATH)
         self.assert_confirmed(path=C_PATH, diverse_from=feed["request_id"])
-        generous = self.assert_confirmed(path=B_PATH, max_price_micros=20_000_000)
-        self.assert_confirmed(path=C_PATH, diverse_from=generous["request_id"])
+        high_limit_feed = self.assert_confirmed(path=B_PATH, max_price_micros=20_000_000)
+        self.assert_confirmed(path=C_PATH, diverse_from=high_limit_feed["request_id"])
         self.declare_outage("a-b")
-        self.assertEqual(self.wait_for_reroute(generous)["path"], COSTLY_PATH)
+        self.assertEqual(self.wait_for_reroute(high_limit_feed)["path"], COSTLY_PATH)
         wait_until(
             "a reroute is refused",
             lambda: "refused" in [event["type"] for event in read_events(self.origin, "jelvane", self.after_seq)],

@@ -471,7 +471,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/CapacityRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -491,7 +491,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/LinkRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
         "409":
           description: The ID is in use.
@@ -505,7 +505,7 @@ paths:
       summary: Remove an inter-domain link that this domain owns
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -549,7 +549,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/CapacityRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Capacity"}}}
         "409":
           description: The ID is in use.
@@ -563,7 +563,7 @@ paths:
       summary: Remove a site
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -595,7 +595,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Terms"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -627,7 +627,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceWindow"}}}
         "409":
           description: Committed plus held load would exceed the capacity.
@@ -641,7 +641,7 @@ paths:
       summary: Remove a maintenance window
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -688,7 +688,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/OutageRequest"}}}
       responses:
         "200":
-          description: Committed. The origins of the affected reservations are told.
+          description: The change is durable. The origins of the affected reservations are told.
           content: {application/json: {schema: {$ref: "#/components/schemas/Outage"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -713,7 +713,7 @@ paths:
       summary: End or cancel an outage
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -752,7 +752,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteOff"}}}
         "409":
           description: The neighbour is connected.
@@ -801,7 +801,7 @@ paths:
       summary: Revoke a token
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -838,7 +838,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Descriptor"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -849,7 +849,7 @@ paths:
       summary: Remove another domain's descriptor
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -871,7 +871,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/AddressRequest"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeAddress"}}}
         "404":
           description: The domain has nothing with this ID.
@@ -889,7 +889,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/CaCertificates"}}}
       responses:
         "200":
-          description: Committed.
+          description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/CaCertificates"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}

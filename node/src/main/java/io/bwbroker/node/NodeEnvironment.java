@@ -90,7 +90,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     }
 
     @Override
-    public void onConfigCommitted(DomainConfig config) {
+    public void onConfigDurable(DomainConfig config) {
         configListener.run();
         if (!config.getDirectory().equals(directory)) {
             directory = config.getDirectory();

@@ -32,8 +32,8 @@ public interface BrokerEnvironment {
     /** Sends to the leader of a neighbour. The signal may be lost, repeated or reordered. */
     void sendSignal(String domainId, Signal signal);
 
-    /** Reports a committed configuration, on every node: after a restore and after each change. */
-    void onConfigCommitted(DomainConfig config);
+    /** Reports a durable configuration, on every node: after a restore and after each change. */
+    void onConfigDurable(DomainConfig config);
 
     /**
      * Returns whether the rules of {@code admission} can be used now, and otherwise has them compiled on another thread.

@@ -6,7 +6,7 @@ import java.util.Properties;
 /**
  * Settings of one node that do not affect the replicated state.
  *
- * @param earlyCrankback whether a refusing domain sends {@code BLOCKED} before its refusal is committed, which saves a
+ * @param earlyCrankback whether a refusing domain sends {@code BLOCKED} before its refusal is durable, which saves a
  *     replication round for each route that is refused
  * @param shedThreshold the largest window of an origin: the number of undecided requests toward one destination domain
  *     above which new ones always wait in the queue

@@ -45,7 +45,7 @@ public interface BrokerService {
 
     void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback);
 
-    /** Replies with the new configuration once it is committed. {@code actor} is the ID of the caller's credential. */
+    /** Replies with the new configuration once it is durable. {@code actor} is the ID of the caller's credential. */
     void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback);
 
     /** Replies with the events after {@code afterSeq} of a customer, or of the operators if {@code feed} is empty. It waits for one, for at most 3 s. */
@@ -70,12 +70,12 @@ public interface BrokerService {
     /** Ends the suspension that follows a restore or a rollback. Without {@code force}, every neighbour must be recovered. */
     void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback);
 
-    /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is committed. */
+    /** Replicates a document of at most 256 KiB, replacing any of the same name. Replies once it is durable. */
     void storeDocument(String name, ByteString content, Consumer<Reply<Boolean>> callback);
 
     /**
      * Performs a linearizable read. {@code query} runs at once and must copy what it returns; the reply follows when
-     * all that it saw is committed. A store snapshot that is opened inside {@code callback} is linearizable too.
+     * all that it saw is durable. A store snapshot that is opened inside {@code callback} is linearizable too.
      */
     <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback);
 

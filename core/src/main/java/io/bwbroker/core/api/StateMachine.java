@@ -16,15 +16,15 @@ public interface StateMachine {
     void restore();
 
     /**
-     * Applies the next committed entry and writes its effects to the store. Between {@link #onLeadershipGained} and
+     * Applies the next durable entry and writes its effects to the store. Between {@link #onLeadershipGained} and
      * {@link #onLeadershipLost} the entries are exactly those that {@link #pollEntry} returned, in order.
      */
     void applyEntry(byte[] entry);
 
-    /** Called once a record of {@code term} has committed and every earlier entry has been applied. */
+    /** Called once a record of {@code term} is durable and every earlier entry has been applied. */
     void onLeadershipGained(int term);
 
-    /** Discards all uncommitted state. Called before any entry of a later term is applied. */
+    /** Discards all state that is not durable. Called before any entry of a later term is applied. */
     void onLeadershipLost();
 
     Urgency getUrgency();

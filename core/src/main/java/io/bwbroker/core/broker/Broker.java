@@ -107,7 +107,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         this.environment = environment;
         this.options = options;
         this.startMs = environment.getMonotonicMs();
-        this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigCommitted);
+        this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigDurable);
     }
 
     /** Does what is due, and returns the milliseconds until more is, or {@code Long.MAX_VALUE}. */
@@ -122,7 +122,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void restore() {
-        state = new DomainState(domainId, store, environment::onConfigCommitted);
+        state = new DomainState(domainId, store, environment::onConfigDurable);
     }
 
     @Override

@@ -43,14 +43,14 @@ final class EventFeeds {
         Poll poll = new Poll(afterSeq, call);
         long unreadCount = state.getEvents().getLastSeq(feed, state.getHeader()) - afterSeq;
         if (waitMs <= 0 || unreadCount >= MAX_EVENT_COUNT) {
-            answer(feed, poll);
+            sendEvents(feed, poll);
         } else if (unreadCount > 0) {
             scheduleAnswers(feed, Set.of(poll));
         } else {
             pollsByFeed.put(feed, poll);
             scheduler.schedule(Math.min(waitMs, MAX_WAIT_MS), () -> {
                 if (pollsByFeed.remove(feed, poll)) {
-                    answer(feed, poll);
+                    sendEvents(feed, poll);
                 }
             });
         }
@@ -66,10 +66,10 @@ final class EventFeeds {
         long nowMs = scheduler.getMonotonicMs();
         long dueMs = answerTimesMsByFeed.merge(
                 feed, nowMs, (lastMs, _) -> lastMs > nowMs ? lastMs : Math.max(nowMs, lastMs + MIN_ANSWER_INTERVAL_MS));
-        scheduler.schedule(dueMs - nowMs, () -> polls.forEach(poll -> answer(feed, poll)));
+        scheduler.schedule(dueMs - nowMs, () -> polls.forEach(poll -> sendEvents(feed, poll)));
     }
 
-    private void answer(String feed, Poll poll) {
+    private void sendEvents(String feed, Poll poll) {
         reader.readHistory(history -> history.listEvents(feed, poll.afterSeq, MAX_EVENT_COUNT), poll.call::succeed);
     }
 }

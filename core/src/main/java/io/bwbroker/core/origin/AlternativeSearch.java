@@ -68,7 +68,8 @@ final class AlternativeSearch {
         }
         AlternativeSearch search = new AlternativeSearch(coordinator, result, call);
         Scheduler scheduler = coordinator.getScheduler();
-        scheduler.schedule(Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getMonotonicMs()), search::answer);
+        scheduler.schedule(
+                Math.max(0, quote.getStartMs() + TIMEOUT_MS - scheduler.getMonotonicMs()), search::sendAlternatives);
         for (Dimension dimension : Dimension.values()) {
             search.quoteNextVariant(dimension, quote);
         }
@@ -112,11 +113,11 @@ final class AlternativeSearch {
 
     private void finishDimension() {
         if (--openDimensionCount == 0) {
-            answer();
+            sendAlternatives();
         }
     }
 
-    private void answer() {
+    private void sendAlternatives() {
         call.succeed(refused.toBuilder().setAlternatives(alternatives).build());
     }
 }

@@ -90,9 +90,9 @@ final class Completion extends Operation {
                 : null;
         Reservation old = oldKey == null ? null : coordinator.getLog().findReservation(oldKey);
         if (oldKey == null || old == null) {
-            confirm();
+            confirmReservation();
         } else if (old.getPhase() == Reservation.Phase.RELEASED) {
-            coordinator.getLog().runWhenAllDurable(this::confirm);
+            coordinator.getLog().runWhenAllDurable(this::confirmReservation);
         } else {
             Operation release = coordinator.findOperation(oldKey);
             if (release == null) {
@@ -113,7 +113,7 @@ final class Completion extends Operation {
         }
     }
 
-    private void confirm() {
+    private void confirmReservation() {
 
         Reservation confirmed = getOpenReservation().toBuilder()
                 .setPhase(Reservation.Phase.CONFIRMED)

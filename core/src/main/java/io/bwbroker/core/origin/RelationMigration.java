@@ -34,7 +34,7 @@ record RelationMigration(DomainState state, LeaderLog log, StoreReader reader, S
                         row -> rows.add(row) && rows.size() < STEP_ROW_COUNT);
         for (Reservation row : rows) {
             if (RequestSyntax.findReferencedId(row.getRequest()) != null) {
-                // The store lacks the records that are not committed yet.
+                // The store lacks the records that are not durable yet.
                 Reservation current =
                         log.findReservation(StoreKeys.createReservationKey(row.getCustomer(), row.getRequestId()));
                 log.append(new Relations(state, log).createListRecord(Objects.requireNonNull(current)));

@@ -135,7 +135,7 @@ record Relations(DomainState state, LeaderLog log) {
     /** Gives {@code replacement} the backups and extensions of {@code old} that it can have, and names those that no longer fit it. */
     private Reservation takeOverLists(Reservation replacement, Reservation old) {
         Reservation.Builder result = replacement.toBuilder();
-        List<String> unfitIds = new ArrayList<>();
+        List<String> incompatibleIds = new ArrayList<>();
         Exclusions diversity = Exclusions.NONE.withRoute(getRoute(replacement));
         boolean covered = replacement.getStartS() >= old.getStartS()
                 && replacement.getEndS() <= old.getEndS()
@@ -145,7 +145,7 @@ record Relations(DomainState state, LeaderLog log) {
         for (Reservation backup : listBackups(old)) {
             result.addBackups(backup.getRequestId());
             if (!covered || !diversity.allowsRoute(getRoute(backup))) {
-                unfitIds.add(backup.getRequestId());
+                incompatibleIds.add(backup.getRequestId());
             }
         }
         boolean contiguous = replacement.getEndS() == old.getEndS();
@@ -155,12 +155,12 @@ record Relations(DomainState state, LeaderLog log) {
         if (!contiguous
                 || replacement.getMbps() != old.getMbps()
                 || !replacement.getPathList().equals(old.getPathList())) {
-            old.getExtensionsList().forEach(extension -> unfitIds.add(extension.getRequestId()));
+            old.getExtensionsList().forEach(extension -> incompatibleIds.add(extension.getRequestId()));
         }
         // One that another member of the group replaces does follow.
-        unfitIds.removeIf(requestId ->
+        incompatibleIds.removeIf(requestId ->
                 state.findUndecidedChange(StoreKeys.createReservationKey(old.getCustomer(), requestId)) != null);
-        return result.addAllLeftBehind(unfitIds).build();
+        return result.addAllLeftBehind(incompatibleIds).build();
     }
 
     private static boolean isRelated(Reservation reservation) {

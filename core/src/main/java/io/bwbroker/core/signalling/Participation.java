@@ -13,7 +13,7 @@ final class Participation {
     final LocalAttempt local;
     final Hold hold;
 
-    /** Once it is committed, so is the hold, and the origin may send {@code COMMIT}. */
+    /** Once it is durable, so is the hold, and the origin may send {@code COMMIT}. */
     PendingEntry holdEntry;
 
     /** The entry with this domain's latest record for the attempt. */

@@ -40,7 +40,7 @@ public final class DomainState {
     private final RecordApplier applier;
     private ActiveConfig config;
 
-    /** Loads the state from {@code store}. {@code configListener} receives each committed configuration. */
+    /** Loads the state from {@code store}. {@code configListener} receives each durable configuration. */
     public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
         this.domainId = domainId;
         this.configListener = configListener;
@@ -135,7 +135,7 @@ public final class DomainState {
                 .toByteArray();
     }
 
-    /** Applies a committed entry that this node did not append as the current leader. */
+    /** Applies a durable entry that this node did not append as the current leader. */
     public void applyDurableEntry(byte[] serializedEntry) {
         LogEntry entry;
         try {
@@ -143,7 +143,7 @@ public final class DomainState {
             input.setRecursionLimit(MAX_ENTRY_NESTING);
             entry = LogEntry.parser().parseFrom(input);
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a committed log entry is malformed", e);
+            throw new IllegalStateException("a durable log entry is malformed", e);
         }
         checkFormatVersion("a log entry", entry.getFormatVersion());
         Transaction durableTransaction = new Transaction.Direct(store, entry.getTimeMs());

@@ -28,7 +28,7 @@ public final class EventTable {
         listener = newListener;
     }
 
-    /** Returns the seq of the last event in {@code feed}, which may not be committed yet. */
+    /** Returns the seq of the last event in {@code feed}, which may not be durable yet. */
     public long getLastSeq(String feed, StateHeaderOrBuilder header) {
         return feed.isEmpty() ? header.getDomainEventSeq() : lastSeqsByCustomer.getOrDefault(feed, 0L);
     }

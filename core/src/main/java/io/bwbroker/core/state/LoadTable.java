@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class LoadTable {
     /** The change that a record makes to the hold table and to the two loads of a hold's links: 1, 0 or -1 each. */
     enum Transition {
-        PLACE(1, 1, 0),
+        ADD(1, 1, 0),
         ABORT(-1, -1, 0),
         COMMIT(-1, 0, 1),
         ADOPT(0, 1, 1),
@@ -42,9 +42,9 @@ final class LoadTable {
     final OverlapTable overlaps = new OverlapTable(links);
     private final KeyValueView store;
     private LiveCounts liveCounts = new LiveCounts();
-    /** The horizon of the calendars. It follows that of the header when its record commits. */
+    /** The horizon of the calendars. It follows that of the header when its record is durable. */
     private long prunedUntilS;
-    /** The rollback actions of the records that this node has applied as the leader and that are not committed. */
+    /** The rollback actions of the records that this node has applied as the leader and that are not durable. */
     private Supplier<Stream<Runnable>> pendingActions = Stream::empty;
 
     LoadTable(KeyValueView store) {
@@ -73,7 +73,7 @@ final class LoadTable {
     void placeHold(Hold hold, Transaction transaction) {
         overlaps.onHoldPlaced(hold, transaction);
         links.checkRoom(hold.getAllocation());
-        applyTransition(hold, Transition.PLACE, transaction);
+        applyTransition(hold, Transition.ADD, transaction);
         transaction.insert(Table.HOLD.createKey(hold.getDecision().getSeq()), hold);
     }
 

@@ -20,7 +20,7 @@ interface Transaction {
 
     void delete(ByteString key);
 
-    /** {@code action} reverts an in-memory change. Actions run in reverse order if the records never commit. */
+    /** {@code action} reverts an in-memory change. Actions run in reverse order if the records never become durable. */
     void onRollback(Runnable action);
 
     /** {@code action} runs once the records are durable. */

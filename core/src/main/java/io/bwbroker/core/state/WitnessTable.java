@@ -56,7 +56,7 @@ public final class WitnessTable {
         }
     }
 
-    /** A rollback reverts every uncommitted record, so it leaves nothing to write. */
+    /** A rollback reverts every record that is not durable, so it leaves nothing to write. */
     private record Reversal(WitnessTable table, Ring ring, Segment replaced) implements Runnable {
         @Override
         public void run() {

@@ -72,7 +72,7 @@ final class DataDirectory {
     }
 
     /** Leaves the last log write as a power loss would: its first sector written, and its last ones not. */
-    void tearLogTail() throws IOException {
+    void simulateTornWrite() throws IOException {
         List<LogSector> sectors = listLogSectors();
         int tornCount = Sectors.BLOCK_BYTES / Sectors.SECTOR_BYTES - 1;
         for (LogSector sector : sectors.subList(sectors.size() - tornCount, sectors.size())) {

@@ -59,7 +59,7 @@ record Scenario(String name, String description, @Nullable Federation topology, 
             new Scenario(
                     "torn-log-tail",
                     "A leader's last log write is incomplete",
-                    run -> new ReplicaFaults(run).tearLogTail()),
+                    run -> new ReplicaFaults(run).simulateTornWrite()),
             new Scenario(
                     "corrupt-record",
                     "One byte of a leader's log is inverted",

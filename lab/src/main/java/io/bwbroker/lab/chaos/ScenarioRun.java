@@ -37,7 +37,7 @@ final class ScenarioRun implements AutoCloseable {
     /** Long enough for new leaders to open their standby connections to the neighbours. */
     private static final Duration WARM_UP_TIME = Duration.ofSeconds(5);
 
-    private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(2);
+    private static final Duration POST_FAULT_LOAD_DURATION = Duration.ofSeconds(2);
     private static final int MIN_PROFILE_SIZE = 100;
     private static final int MAX_START_ERROR_S = 60;
 
@@ -126,7 +126,7 @@ final class ScenarioRun implements AutoCloseable {
     LoadReport finishLoad() throws InterruptedException {
         BackgroundLoad running = Objects.requireNonNull(load);
         TrafficProfile profile = running.workload().getProfile();
-        Thread.sleep(COOL_DOWN_TIME);
+        Thread.sleep(POST_FAULT_LOAD_DURATION);
         int confirmedCount = profile.countReservations();
         Polling.waitUntil("feeds are confirmed again", () -> profile.countReservations() > confirmedCount);
         running.run().requestStop();

@@ -2,6 +2,7 @@ package io.bwbroker.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.bwbroker.client.RetryRules;
 import io.bwbroker.node.http.transport.DeferredFlush;
 import io.bwbroker.node.http.transport.Http2Handlers;
 import io.netty.bootstrap.Bootstrap;
@@ -135,12 +136,12 @@ final class NodeConnection extends Http2EventAdapter {
             activityNanos = nowNanos;
         }
         lastTimerNanos = nowNanos;
-        long quietNanos = nowNanos - activityNanos;
-        if (!pingSent && !exchanges.isEmpty() && quietNanos > silenceTimeoutNanos / 3) {
+        long silenceNanos = nowNanos - activityNanos;
+        if (!pingSent && !exchanges.isEmpty() && silenceNanos > RetryRules.computePingDelayNanos(silenceTimeoutNanos)) {
             pingSent = true;
             getHandler(open).encoder().writePing(open, false, nowNanos, open.newPromise());
             open.flush();
-        } else if (pingSent && !silent && quietNanos > silenceTimeoutNanos) {
+        } else if (pingSent && !silent && silenceNanos > silenceTimeoutNanos) {
             silent = true;
             return true;
         }

@@ -83,19 +83,19 @@ public final class ApiCall {
     }
 
     public void respond(Response response) {
-        finish();
+        releaseBudget();
         exchange.respond(response);
     }
 
     /** {@code fields} may run on an I/O thread, so it may read only immutable values. */
     public void respondJson(int status, Json.Content fields) {
-        finish();
+        releaseBudget();
         exchange.encodeAndRespond(() -> Response.createJson(status, fields));
     }
 
     /** Begins a streamed response, which the caller continues on the exchange. */
     public void beginStream(CharSequence contentType) {
-        finish();
+        releaseBudget();
         exchange.beginStream(contentType);
     }
 
@@ -187,7 +187,7 @@ public final class ApiCall {
     }
 
     /** Stops counting the call toward the limit of unanswered calls. */
-    void finish() {
+    void releaseBudget() {
         if (!finished) {
             finished = true;
             dispatcher.releaseCall(share);

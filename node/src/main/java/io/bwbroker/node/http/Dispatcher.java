@@ -255,7 +255,7 @@ public final class Dispatcher implements ConnectionSet.Handler {
             // A forwarded call closes when its sender has dispatched it elsewhere.
             if (exchange.isClosed()
                     && (exchange.isForwarded() || exchange.getMethod().equals("GET"))) {
-                held.call().finish();
+                held.call().releaseBudget();
             } else {
                 dispatchCall(held.call(), findLocalCredential(exchange));
             }

@@ -40,7 +40,7 @@ public final class Forwarder {
     /** Has the unanswered calls to any other node retried: a former leader may be paused and never answer. */
     public void setLeader(@Nullable Member leader) {
         if (connection != null && !connection.getLeader().equals(leader)) {
-            connection.retire();
+            connection.closeAfterListings();
             connection = null;
         }
     }

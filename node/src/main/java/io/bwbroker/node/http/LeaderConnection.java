@@ -94,7 +94,7 @@ final class LeaderConnection extends Http2EventAdapter {
                 .connect(InetSocketAddress.createUnresolved(leader.host(), leader.apiPort()))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         channel = result.channel();
-        channel.closeFuture().addListener(_ -> retire());
+        channel.closeFuture().addListener(_ -> closeAfterListings());
     }
 
     Member getLeader() {
@@ -117,7 +117,7 @@ final class LeaderConnection extends Http2EventAdapter {
     }
 
     /** Has the unanswered calls retried. The connection closes once the listings that it is relaying have ended. */
-    void retire() {
+    void closeAfterListings() {
         retired = true;
         queuedCalls.forEach(call -> call.retry(BROKEN));
         queuedCalls.clear();
@@ -181,7 +181,7 @@ final class LeaderConnection extends Http2EventAdapter {
 
     @Override
     public void onGoAwayReceived(int lastStreamId, long errorCode, ByteBuf debugData) {
-        retire();
+        closeAfterListings();
     }
 
     private void sendRequest(Session target, ApiCall call) {
@@ -192,7 +192,7 @@ final class LeaderConnection extends Http2EventAdapter {
         int streamId = handler.connection().local().incrementAndGetNextStreamId();
         if (streamId < 0) {
             call.retry(BROKEN);
-            retire();
+            closeAfterListings();
             return;
         }
         Exchange exchange = call.getExchange();

@@ -36,14 +36,14 @@ final class Relay {
         return streaming;
     }
 
-    /** {@code onClientGone} runs when the exchange of a streamed response closes. */
-    void receiveHeaders(Http2Headers headers, Runnable onClientGone) {
+    /** {@code closeListener} runs when the exchange of a streamed response closes. */
+    void receiveHeaders(Http2Headers headers, Runnable closeListener) {
         status = AsciiString.of(headers.status()).parseInt();
         contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, contentType);
         streaming = status == 200 && !headers.contains(HttpHeaderNames.CONTENT_LENGTH);
         if (streaming) {
             call.beginStream(contentType);
-            call.getExchange().setCloseListener(onClientGone);
+            call.getExchange().setCloseListener(closeListener);
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.Set;
  * Finds the entries that only the neighbour has because they were in flight. {@code snapshot} is taken after both
  * parties' first snapshots.
  *
- * <p>No domain writes a charge before all holds on the path are committed, and one record turns a hold into its charge.
+ * <p>No domain writes a charge before all holds on the path are durable, and one record turns a hold into its charge.
  * So for each of the neighbour's charges, a correct domain has the hold or the charge. Likewise, for each of the
  * neighbour's credits it has the allocation, the pending credit or the credit.
  */

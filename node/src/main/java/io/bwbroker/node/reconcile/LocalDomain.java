@@ -44,7 +44,7 @@ public record LocalDomain(
         }
     }
 
-    /** Returns a snapshot with every record that was committed before this call. */
+    /** Returns a snapshot with every record that was durable before this call. */
     LedgerSnapshot openSnapshot() {
         return this.<Map.Entry<Directory, Long>, LedgerSnapshot>callBroker(
                 callback -> broker.read(view -> Map.entry(view.getConfig().getDirectory(), view.getTimeMs()), callback),

@@ -48,11 +48,11 @@ public final class ReconciliationRoutes {
     /** Also makes this node answer the reconciliations that its neighbours start. */
     public void addTo(RouteTable routes) {
         domain.neighbours().setRequestHandler(reconciler);
-        routes.add(new Route("POST", PATH, OPERATOR, this::reconcile));
+        routes.add(new Route("POST", PATH, OPERATOR, this::startReconciliation));
         routes.add(new Route("GET", PATH, OPERATOR, this::listStatements).withQueryParameters("neighbour", "limit"));
     }
 
-    private void reconcile(ApiCall call) {
+    private void startReconciliation(ApiCall call) {
         Proposal.Builder proposal = parseProposal(call.getBody());
         call.read(view -> view.getConfig().getDirectory(), directory -> {
             if (!new Topology(directory).getNeighbours(proposal.getInitiator()).contains(proposal.getResponder())) {

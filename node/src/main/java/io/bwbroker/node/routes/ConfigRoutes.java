@@ -42,7 +42,7 @@ import java.util.function.Supplier;
 
 /** The operator calls that read and change a domain's configuration. */
 public final class ConfigRoutes {
-    /** A change, and the response that follows once it is committed. */
+    /** A change, and the response that follows once it is durable. */
     private record Edit(ConfigChange.Builder change, Response response) {}
 
     private final String domain;

@@ -25,7 +25,7 @@ record DisruptionRoutes(BrokerService broker, Executor worker) {
         routes.add(new Route("PUT", OUTAGE_PATTERN, OPERATOR, this::putOutage));
         routes.add(new Route("GET", OUTAGE_PATTERN, OPERATOR, this::getOutage));
         routes.add(new Route("DELETE", OUTAGE_PATTERN, OPERATOR, this::withdrawOutage).withoutRepetition());
-        routes.add(new Route("POST", "/v1/domain/terminations", OPERATOR, this::terminate));
+        routes.add(new Route("POST", "/v1/domain/terminations", OPERATOR, this::terminateReservation));
         routes.add(new Route("POST", "/v1/domain/write-offs", OPERATOR, this::writeOff));
     }
 
@@ -57,7 +57,7 @@ record DisruptionRoutes(BrokerService broker, Executor worker) {
                 _ -> call.respond(Response.createJson(200, json -> json.writeStringField("id", id))));
     }
 
-    private void terminate(ApiCall call) {
+    private void terminateReservation(ApiCall call) {
         DisruptionDocuments.Order order = DisruptionDocuments.parseOrder("reservation_id", call.getBody());
         call.<Termination>callBroker(
                 callback -> broker.terminate(call.getCredential().getId(), order.subject(), order.reason(), callback),

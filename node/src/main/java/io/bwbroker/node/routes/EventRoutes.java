@@ -25,7 +25,7 @@ record EventRoutes(BrokerService broker) {
 
     private void listEvents(ApiCall call) {
         Query query = call.parseQuery();
-        poll(
+        pollEvents(
                 call,
                 query.getInteger("after", 0, Long.MAX_VALUE - 1, 0),
                 query.getInteger(Route.WAIT_PARAMETER, 0, Route.MAX_WAIT_S, 0) * 1000,
@@ -33,13 +33,13 @@ record EventRoutes(BrokerService broker) {
     }
 
     /** The broker waits for less than a poll may. A failover ends a poll that has already found the feed empty. */
-    private void poll(ApiCall call, long afterSeq, long waitMs, boolean repeated) {
+    private void pollEvents(ApiCall call, long afterSeq, long waitMs, boolean repeated) {
         call.<List<Event>>callBroker(
                 callback -> broker.listEvents(
                         call.getCredential().getCustomer(), afterSeq, waitMs - getElapsedMs(call), callback),
                 events -> {
                     if (events.isEmpty() && getElapsedMs(call) < waitMs) {
-                        poll(call, afterSeq, waitMs, true);
+                        pollEvents(call, afterSeq, waitMs, true);
                     } else {
                         sendEvents(call, events, afterSeq);
                     }

@@ -93,7 +93,7 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
     }
 
     @Override
-    public void onConfigCommitted(DomainConfig committedConfig) {
+    public void onConfigDurable(DomainConfig durableConfig) {
         if (server != null) {
             server.onConfigChanged();
         }

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /** The durations of a log's latest syncs. Thread-safe. */
 public final class SyncTimer {
     /** A single sync counts as a slow disk only if it takes this long. */
-    private static final long HUNG_SYNC_MS = 3000;
+    private static final long STALLED_SYNC_MS = 3000;
     /** After this time without a sync, the latest ones say nothing about the present. */
     private static final long IDLE_MS = 500;
     /** Limits the effect of one pause of the process. */
@@ -62,7 +62,7 @@ public final class SyncTimer {
     /** Returns a duration that syncs currently take at least. One slow sync does not raise it. */
     public synchronized int getLowerBoundMs() {
         long elapsedMs = getMsSinceLastEvent();
-        if (syncing && elapsedMs >= HUNG_SYNC_MS) {
+        if (syncing && elapsedMs >= STALLED_SYNC_MS) {
             return (int) elapsedMs;
         }
         return syncing || elapsedMs < IDLE_MS ? (int) Math.min(latestMs, secondLatestMs) : 0;

@@ -172,7 +172,7 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     /** Only the transport and the API consume the committed configuration. */
     @Override
-    public void onConfigCommitted(DomainConfig config) {}
+    public void onConfigDurable(DomainConfig config) {}
 
     @Override
     public void logEvent(String event, String reservationId, String detail) {

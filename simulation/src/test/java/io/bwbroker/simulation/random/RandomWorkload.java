@@ -104,16 +104,16 @@ final class RandomWorkload {
         DomainModel origin = model.getDomains().stream()
                 .max(Comparator.comparingInt(domain -> listConfirmed(domain).size()))
                 .orElseThrow();
-        List<Reservation> olds = listConfirmed(origin);
-        if (olds.size() < 2) {
+        List<Reservation> oldReservations = listConfirmed(origin);
+        if (oldReservations.size() < 2) {
             return null;
         }
         String groupId = "g" + groups.size();
         Map<String, ReservationRequest> requests = new LinkedHashMap<>();
-        for (Reservation old : olds) {
+        for (Reservation old : oldReservations) {
             ReservationRequest.Builder request = createReplacement(old.getRequestId()).toBuilder();
             if (random.nextInt(3) > 0) {
-                Reservation other = scheduler.drawElement(olds);
+                Reservation other = scheduler.drawElement(oldReservations);
                 request.setMbps(other.getMbps())
                         .setStartS(other.getStartS())
                         .setDurationS(other.getEndS() - other.getStartS());

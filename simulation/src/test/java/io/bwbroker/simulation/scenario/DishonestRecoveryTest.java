@@ -35,9 +35,11 @@ class DishonestRecoveryTest {
             honestRecords.addAll(records);
             List<BorderRecord> forged = new ArrayList<>();
             for (BorderRecord record : records) {
-                BorderRecord.Builder dearer = record.toBuilder();
-                dearer.getOffersBuilder(0).setPriceMicros(record.getOffers(0).getPriceMicros() + 1);
-                forged.add(dearer.build());
+                BorderRecord.Builder overpriced = record.toBuilder();
+                overpriced
+                        .getOffersBuilder(0)
+                        .setPriceMicros(record.getOffers(0).getPriceMicros() + 1);
+                forged.add(overpriced.build());
                 forged.add(record.toBuilder()
                         .setAttempt(Envelope.parseAttempt(record.getAttempt()).toBuilder()
                                 .setRequestId("invented")

@@ -97,15 +97,15 @@ class DisruptionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void dearerRouteNeedsAPriceLimitThatCoversIt(boolean generous) {
+    void costlierRouteNeedsAPriceLimitThatCoversIt(boolean hasHighPriceLimit) {
         spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
-        book(generous ? request().setMaxPriceMicros(1_000_000_000) : request());
+        book(hasHighPriceLimit ? request().setMaxPriceMicros(1_000_000_000) : request());
 
         putOutage("d0", "direct", 0, 7_200);
         scenario.runForMs(1_000);
 
-        assertThat(listEventTypes()).endsWith(generous ? Event.Type.CONFIRMED : Event.Type.REFUSED);
-        finish(generous ? Phase.RELEASED : Phase.CONFIRMED);
+        assertThat(listEventTypes()).endsWith(hasHighPriceLimit ? Event.Type.CONFIRMED : Event.Type.REFUSED);
+        finish(hasHighPriceLimit ? Phase.RELEASED : Phase.CONFIRMED);
     }
 
     @Test

@@ -71,14 +71,15 @@ class GroupChangeTest {
 
     @Test
     void groupThatDoesNotFitLeavesTheOldReservationsUntouched() {
-        List<Reservation> olds = expectConfirmed(reserve("old", createRequest(7_000, 0), createRequest(3_000, 0)));
+        List<Reservation> oldReservations =
+                expectConfirmed(reserve("old", createRequest(7_000, 0), createRequest(3_000, 0)));
         ClientCall<GroupStatus> call = reserve("new", createReplacement(0, 3_001, 0), createReplacement(1, 7_000, 0));
         scenario.finishAndExpect("new-0", Phase.REFUSED);
 
         assertThat(call.getValue().getReservationsList())
                 .extracting(member -> member.getRefusal().getReason())
                 .containsExactlyInAnyOrder(Refusal.Reason.CAPACITY, Refusal.Reason.POLICY);
-        assertThat(List.of(getReservation("old-0"), getReservation("old-1"))).isEqualTo(olds);
+        assertThat(List.of(getReservation("old-0"), getReservation("old-1"))).isEqualTo(oldReservations);
         assertThat(scenario.getModel("d2").listAllocations("d0/jelvane/old-0")).hasSize(1);
     }
 

@@ -32,7 +32,7 @@ public abstract class SimulatedEnvironment implements BrokerEnvironment {
     }
 
     @Override
-    public void onConfigCommitted(DomainConfig config) {}
+    public void onConfigDurable(DomainConfig config) {}
 
     @Override
     public void logEvent(String event, String reservationId, String detail) {}

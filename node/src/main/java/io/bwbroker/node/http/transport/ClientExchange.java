@@ -49,7 +49,7 @@ public abstract class ClientExchange implements Exchange {
         this.authorization = authorization == null ? null : AsciiString.of(authorization);
         this.accept = accept;
         this.forwarded = forwarded;
-        this.startMs = connection.getTimeMs();
+        this.startMs = connection.getElapsedMs();
     }
 
     @Override
@@ -129,7 +129,7 @@ public abstract class ClientExchange implements Exchange {
         writeData(Unpooled.wrappedBuffer(chunk), false).addListener(result -> {
             if (result.isSuccess() && !closed) {
                 addBufferedBytes(-chunk.length);
-                writeStartMs = bufferedBytes > getRetainedBytes() ? connection.getTimeMs() : NOT_WAITING;
+                writeStartMs = bufferedBytes > getRetainedBytes() ? connection.getElapsedMs() : NOT_WAITING;
                 connection.getChannel().eventLoop().execute(onWritten);
             }
         });
@@ -161,7 +161,8 @@ public abstract class ClientExchange implements Exchange {
         connection.getConnectionSet().getHandler().inspectHead(this);
         checkBodyLength(contentLength);
         if (accept != null && accept.length() > ApiLimits.MAX_ACCEPT_BYTES) {
-            reject(Response.createProblem(431, "the Accept header exceeds " + ApiLimits.MAX_ACCEPT_BYTES + " bytes"));
+            rejectRequest(
+                    Response.createProblem(431, "the Accept header exceeds " + ApiLimits.MAX_ACCEPT_BYTES + " bytes"));
         }
     }
 
@@ -198,7 +199,7 @@ public abstract class ClientExchange implements Exchange {
     }
 
     /** Answers with {@code response} in place of the request handler, unless the request is already rejected. */
-    void reject(Response response) {
+    void rejectRequest(Response response) {
         if (rejection == null) {
             rejection = response;
         }
@@ -275,7 +276,7 @@ public abstract class ClientExchange implements Exchange {
     /** Returns false if the exchange is closed. */
     private boolean prepareWrite(byte[] data) {
         addBufferedBytes(data.length);
-        writeStartMs = Math.min(writeStartMs, connection.getTimeMs());
+        writeStartMs = Math.min(writeStartMs, connection.getElapsedMs());
         connection.scheduleFlush();
         return !closed;
     }
@@ -287,7 +288,7 @@ public abstract class ClientExchange implements Exchange {
                     maxBodyBytes, connection.getConnectionSet().getHandler().getMaxBodyBytes(this));
         }
         if (length > maxBodyBytes) {
-            reject(Response.createProblem(413, "the request body exceeds " + maxBodyBytes + " bytes"));
+            rejectRequest(Response.createProblem(413, "the request body exceeds " + maxBodyBytes + " bytes"));
         }
         return length <= maxBodyBytes;
     }

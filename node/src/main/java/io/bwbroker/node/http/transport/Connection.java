@@ -63,7 +63,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.caller = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.flush = new DeferredFlush(channel);
-        this.lastActiveMs = getTimeMs();
+        this.lastActiveMs = getElapsedMs();
         joinSet();
         channel.pipeline().addLast(gate);
         channel.closeFuture().addListener(_ -> handleClose());
@@ -124,13 +124,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         return bufferedBytes;
     }
 
-    /** Returns the time of {@link ConnectionSet#getTimeMs}, made continuous across a move. */
-    long getTimeMs() {
-        return connectionSet.getTimeMs() + timeOffsetMs;
+    /** Returns the time of {@link ConnectionSet#getElapsedMs}, made continuous across a move. */
+    long getElapsedMs() {
+        return connectionSet.getElapsedMs() + timeOffsetMs;
     }
 
     long getIdleMs() {
-        return getTimeMs() - lastActiveMs;
+        return getElapsedMs() - lastActiveMs;
     }
 
     void setProtocol(Protocol negotiatedProtocol) {
@@ -147,7 +147,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     void suspend() {
         suspended = true;
-        suspensionStartMs = getTimeMs();
+        suspensionStartMs = getElapsedMs();
     }
 
     void resume() {
@@ -170,7 +170,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     void addBufferedBytes(long byteCount) {
         bufferedBytes += byteCount;
-        lastActiveMs = getTimeMs();
+        lastActiveMs = getElapsedMs();
         if (member) {
             connectionSet.addBufferedBytes(byteCount);
         }
@@ -191,7 +191,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         ApiLimits limits = connectionSet.getLimits();
         Protocol negotiated = protocol;
         if (suspended) {
-            if (getTimeMs() - suspensionStartMs > limits.requestTimeoutMs() + limits.writeTimeoutMs()) {
+            if (getElapsedMs() - suspensionStartMs > limits.requestTimeoutMs() + limits.writeTimeoutMs()) {
                 abort();
             }
         } else if (isIdle() && getIdleMs() > limits.idleTimeoutMs()) {
@@ -199,7 +199,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         } else if (negotiated != null) {
             queueTask(() -> {
                 if (channel.isOpen()) {
-                    negotiated.enforceTimeouts(getTimeMs());
+                    negotiated.enforceTimeouts(getElapsedMs());
                 }
             });
         }
@@ -265,7 +265,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             protocol.closeExchanges();
         }
         leaveSet();
-        timeOffsetMs = getTimeMs() - target.getTimeMs();
+        timeOffsetMs = getElapsedMs() - target.getElapsedMs();
         connectionSet = target;
     }
 

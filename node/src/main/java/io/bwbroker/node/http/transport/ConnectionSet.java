@@ -98,7 +98,7 @@ public final class ConnectionSet {
     }
 
     /** Returns a coarse time that counts ticks, so that a pause of this process times out no client. */
-    long getTimeMs() {
+    long getElapsedMs() {
         return timeMs;
     }
 
@@ -135,7 +135,7 @@ public final class ConnectionSet {
 
     private void runTick() {
         ticking = false;
-        timeMs = getTimeMs() + tickMs;
+        timeMs = getElapsedMs() + tickMs;
         scheduleTick();
         for (Connection connection : List.copyOf(connections)) {
             connection.enforceTimeouts();

@@ -68,13 +68,13 @@ final class Http1Protocol implements Connection.Protocol {
                 connection.abort();
             } else {
                 head.failRequest(connection.getConnectionSet().createRequestTimeout());
-                advance();
+                startNextExchange();
             }
         }
     }
 
     /** Retires the exchanges that are complete, and starts the first of the others. */
-    private void advance() {
+    private void startNextExchange() {
         Http1Exchange head = exchanges.peekFirst();
         while (head != null && head.written && head.isReceived()) {
             exchanges.removeFirst().markClosed();
@@ -127,7 +127,7 @@ final class Http1Protocol implements Connection.Protocol {
     }
 
     private void recordReadStart() {
-        readStartMs = Math.min(readStartMs, connection.getTimeMs());
+        readStartMs = Math.min(readStartMs, connection.getElapsedMs());
     }
 
     private final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
@@ -153,7 +153,7 @@ final class Http1Protocol implements Connection.Protocol {
                     readStartMs = NOT_READING;
                 }
             }
-            advance();
+            startNextExchange();
         }
 
         @Override
@@ -187,7 +187,7 @@ final class Http1Protocol implements Connection.Protocol {
         /** Stops reading the request. The connection closes after {@code problem} is sent. */
         void failRequest(Response problem) {
             keepAlive = false;
-            reject(problem);
+            rejectRequest(problem);
             markReceived();
         }
 
@@ -229,7 +229,7 @@ final class Http1Protocol implements Connection.Protocol {
             return channel.write(new DefaultLastHttpContent(data)).addListener(result -> {
                 written = result.isSuccess();
                 if (written) {
-                    advance();
+                    startNextExchange();
                 } else {
                     connection.abort();
                 }

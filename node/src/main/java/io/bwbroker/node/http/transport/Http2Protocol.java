@@ -60,7 +60,7 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
         for (Http2Exchange exchange : List.copyOf(exchanges.values())) {
             boolean requestOverdue = exchange.isRequestOverdue(nowMs, limits.requestTimeoutMs());
             if (requestOverdue && !exchange.isResponding()) {
-                exchange.reject(connection.getConnectionSet().createRequestTimeout());
+                exchange.rejectRequest(connection.getConnectionSet().createRequestTimeout());
                 exchange.dispatchIfReady();
             } else if (requestOverdue || exchange.isWriteOverdue(nowMs, limits.writeTimeoutMs())) {
                 exchange.abort();
