@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `782e38d7ede153be3b5588d42c05b97a2e5cf3f1`: the first with the whole main job, its documents and a README, before
+The baseline is commit `782e38d7ede153be3b5588d42c05b97a2e5cf3f1`: the first with the whole main job, its documents and a README, before
 any tuning. It already has the direct-I/O log, lazy followers, early crankback and the AOT cache, which the design called for, so ratios
 against it do not include their gains.
 

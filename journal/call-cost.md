@@ -77,7 +77,23 @@ turns between callers, the move from the edge loop, and the repetition of a call
 
 ## JSON layers
 
-Files and responses are now written through one class, `Json`. Two readers remain on Jackson's parser. `JsonBody` reads a request
-and stops at the first field that does not fit, which it names. `JsonReader` builds a tree of a JSON or YAML file and reports lines.
-Speed is not the reason: the tree, with fewer conversions, took 2.9 to 4.1 µs. The client has data binding because it must not
-depend on the node.
+There were three layers: two readers in the node, and the client's data binding. `JsonBody` streamed a request into typed fields, and `JsonReader`
+built a tree of a file. Both checked types, unknown fields and trailing content, with different messages, and only one accepted `6000.0`. We kept both at
+first, because the streaming one names the first field that does not fit. A tree with paths does that too, and it was no slower: 2.9 to 4.1 µs, with fewer
+conversions, against 4.6 to 5.8. So `98874b7` removed `JsonBody`, and the node has one reader and one writer, `Json`. The final form was not timed again.
+
+The client keeps Jackson's data binding, which is 60 lines of configuration and no parser of ours. It must not depend on the node, and the node loads no data binding at start-up.
+
+## Two clients
+
+The Java client and the load generator both follow leaders and retry. They share the policy, `RetryRules`, and differ in their transport: the JDK's
+HTTP client, so that an application gets no Netty, against Netty's frames on the generator's event loops. Against `LoopbackServer` in the same process, with C1, 64 calls in
+flight and three alternating rounds of 2,000 PUTs after one for warm-up, without the server's thread:
+
+| Per call | Java client | Generator |
+| --- | --- | --- |
+| Allocated bytes | 68,400, 70,300, 69,900 | 3,300 in each |
+| CPU in µs, on a machine that other builds saturated, so only the ratio counts | 640, 619, 606 | 57, 47, 72 |
+
+The Java client also binds the whole response, which the generator does not need. At ten times the CPU it would take about 2 of the 32 cores at 3,000
+setups/s, and most of the machine at 40,000/s, so the generator keeps its own transport.

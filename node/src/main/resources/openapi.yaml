@@ -6,7 +6,8 @@ info:
     Reserves bandwidth across independently run networks. Any node of a domain accepts any call, over HTTP/1.1 or
     HTTP/2 with TLS, and a follower forwards it to the leader. Every response has the header `Broker-Leader` with the
     leader's URL when the node knows it. Bandwidth is in Mbps and money in micros. Intervals are `[start, end)`.
-    In a request, a null field counts as absent, and an unknown field is an error. Unknown or repeated query
+    In a request, a null field counts as absent, and an unknown or repeated field is an error. An integer may have any
+    notation, such as `6000.0`. Unknown or repeated query
     parameters, and a body for an operation that takes none, get 400 and have no effect.
 
     Operator listings are newline-delimited JSON. With `Accept: application/vnd.bwbroker.array+json`, which generated
@@ -944,7 +945,7 @@ components:
     Retry:
       description: No outcome is known. Repeat the call, with the same request ID.
       headers:
-        Retry-After: {required: true, schema: {type: integer}, description: Seconds to wait.}
+        Retry-After: {required: true, schema: {type: integer}, description: "Seconds to wait: 1, or up to 30 under overload."}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Time: {type: string, format: date-time, description: "UTC, whole seconds."}
@@ -976,15 +977,17 @@ components:
         start:
           $ref: "#/components/schemas/RequestTime"
           description: "Default: now. From 15 minutes ago to two years ahead."
-        end: {$ref: "#/components/schemas/RequestTime", description: "Replaces duration_s."}
+        end: {$ref: "#/components/schemas/RequestTime", description: "Replaces duration_s. An interval that has ended gets 400."}
         path:
           type: [array, "null"]
           items: {type: string}
-          description: "Inter-domain link IDs in order. Default: the origin routes."
+          description: "Inter-domain link IDs in order. Absent or empty: the origin routes."
         max_price_micros: {type: integer, format: int64}
         extends:
           type: string
-          description: "A request ID. Continues from the end of that reservation or of its latest extension, on its path."
+          description: |
+            A request ID. Continues from the end of that reservation or of its latest extension, on its path and with its
+            bandwidth. Racing extensions wait for each other, and get 503 after 5 s.
         diverse_from:
           type: string
           description: "A request ID. Avoids the inter-domain links and transit domains of that reservation."
@@ -1071,7 +1074,7 @@ components:
         reservation_id: {type: string, description: "ORIGIN/CUSTOMER/REQUEST_ID."}
         request_id: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
-        state: {$ref: "#/components/schemas/State", description: "Present if confirmed."}
+        state: {$ref: "#/components/schemas/State", description: "Present if confirmed. A terminated reservation is released."}
         source: {type: string}
         destination: {type: string}
         mbps: {type: integer, format: int64}
@@ -1088,7 +1091,7 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Refusal"}
           description: "The first 16 refusals that the origin routed around, if any."
-        credit_micros: {type: integer, format: int64, description: "The sum of the credits, once releasing."}
+        credit_micros: {type: integer, format: int64, description: "The sum of the credits. Provisional while releasing."}
         credit_micros_by_domain:
           type: object
           additionalProperties: {type: integer, format: int64}
@@ -1109,12 +1112,12 @@ components:
         extensions:
           type: array
           items: {type: string}
-          description: "The request IDs of its confirmed, unreleased extensions, in order. Absent if there is none."
+          description: "The request IDs of its confirmed, unreleased extensions, in order, up to 256. Absent if there is none."
         backups:
           type: array
           items: {type: string}
-          description: "The request IDs of the confirmed, unreleased reservations that are diverse_from it. Absent if none."
-        created_at: {$ref: "#/components/schemas/Time", description: "When the origin first received the request."}
+          description: "The request IDs of the confirmed, unreleased reservations that are diverse_from it, up to 256. Absent if none."
+        created_at: {$ref: "#/components/schemas/Time", description: "When the request arrived, or was negotiated again over 60 s later."}
     Quote:
       type: object
       additionalProperties: false
@@ -1155,7 +1158,9 @@ components:
         reason:
           type: string
           enum: [capacity, policy, price, no_route, unreachable, timeout]
-          description: "timeout includes a route search that ended while a route may remain."
+          description: |
+            capacity, policy and price mean that no route would have been admitted; capacity counts only committed
+            reservations. timeout includes a route search that ended while a route may remain.
         domain: {type: string}
         link: {type: string}
         rule: {type: string, description: "The admission rule that refused."}

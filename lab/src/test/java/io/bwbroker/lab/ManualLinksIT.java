@@ -7,15 +7,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ManualLinksIT {
-    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^)#:]+)[)#]");
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^)#:]*)(?:#([^)]+))?\\)");
+    private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.+)$");
 
     @Test
-    void linksOnlyToFilesOfTheDistribution() throws IOException {
+    void linksOnlyToFilesAndHeadingsOfTheDistribution() throws IOException {
         Path home = Installation.locateCurrent().home();
         List<Path> pages;
         try (Stream<Path> files = Files.walk(home)) {
@@ -24,10 +27,26 @@ class ManualLinksIT {
 
         assertThat(pages).contains(home.resolve("README.md"));
         for (Path page : pages) {
-            assertThat(RELATIVE_LINK.matcher(Files.readString(page)).results())
-                    .as("links of %s", page)
-                    .map(link -> page.resolveSibling(link.group(1)))
-                    .allMatch(Files::exists);
+            for (MatchResult link :
+                    RELATIVE_LINK.matcher(Files.readString(page)).results().toList()) {
+                Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+                assertThat(target).as("a link of %s", page).exists();
+                if (link.group(2) != null) {
+                    assertThat(listAnchors(target))
+                            .as("anchors of %s, linked from %s", target, page)
+                            .contains(link.group(2));
+                }
+            }
         }
+    }
+
+    private static List<String> listAnchors(Path page) throws IOException {
+        return HEADING.matcher(Files.readString(page))
+                .results()
+                .map(heading -> heading.group(1)
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
+                .toList();
     }
 }
