@@ -172,7 +172,7 @@ public final class CustomerHandler {
     /** Returns true if another request is changing what {@code reservation} would, and runs {@code retry} after its outcome. */
     boolean awaitOtherChange(Reservation reservation, PendingCall<?> call, Runnable retry) {
         for (ByteString changedKey : OpenReservations.listChangedKeys(reservation)) {
-            Operation other = findUndecidedChange(changedKey);
+            Operation other = findOperation(state.findUndecidedChange(changedKey));
             if (other != null) {
                 other.addListener(call, _ -> call.runHandler(retry));
                 return true;
@@ -181,9 +181,8 @@ public final class CustomerHandler {
         return false;
     }
 
-    private @Nullable Operation findUndecidedChange(ByteString key) {
-        ByteString changeKey = state.findUndecidedChange(key);
-        return changeKey == null ? null : coordinator.findOperation(changeKey);
+    private @Nullable Operation findOperation(@Nullable ByteString key) {
+        return key == null ? null : coordinator.findOperation(key);
     }
 
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */
@@ -210,16 +209,10 @@ public final class CustomerHandler {
         }
     }
 
-    /** Only one undecided change of a reservation is listed, so a member of a group stands for its siblings too. */
-    private static boolean mayReplace(Reservation change, Reservation reservation) {
-        return !change.getGroupId().isEmpty()
-                || change.getRequest().getReplaces().equals(reservation.getRequestId());
-    }
-
     private void startRelease(ByteString key, PendingCall<Reservation> call) {
         Reservation reservation = getExisting(key);
-        Operation replacement = findUndecidedChange(key);
-        if (replacement != null && mayReplace(getExisting(replacement.reservationKey), reservation)) {
+        Operation replacement = findOperation(state.findUndecidedReplacement(reservation));
+        if (replacement != null) {
             replacement.addListener(call, _ -> startRelease(key, call));
             return;
         }

@@ -159,7 +159,7 @@ record Relations(DomainState state, LeaderLog log) {
         }
         // One that another member of the group replaces does follow.
         incompatibleIds.removeIf(requestId ->
-                state.findUndecidedChange(StoreKeys.createReservationKey(old.getCustomer(), requestId)) != null);
+                find(old, requestId) instanceof Reservation related && state.findUndecidedReplacement(related) != null);
         return result.addAllLeftBehind(incompatibleIds).build();
     }
 

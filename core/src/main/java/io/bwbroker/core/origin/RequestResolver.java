@@ -109,7 +109,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                     ? substituteParallelLinks(Relations.getRoute(old), exclusions.links())
                     : null;
             for (Reservation backup : new Relations(state, log).listBackups(old)) {
-                if (state.findUndecidedChange(Relations.createKey(backup)) == null) {
+                if (state.findUndecidedReplacement(backup) == null) {
                     exclusions = exclusions.withRoute(Relations.getRoute(backup));
                 }
             }

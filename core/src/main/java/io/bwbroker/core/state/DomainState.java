@@ -122,6 +122,10 @@ public final class DomainState {
         return openReservations.findUndecidedChange(reservationKey);
     }
 
+    public @Nullable ByteString findUndecidedReplacement(Reservation reservation) {
+        return openReservations.findUndecidedReplacement(reservation);
+    }
+
     public OverlapTable getOverlaps() {
         return loads.overlaps;
     }

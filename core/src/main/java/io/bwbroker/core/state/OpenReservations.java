@@ -1,5 +1,8 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -8,7 +11,6 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The reservations of this origin that are undecided, committing or releasing, by store key. */
 public final class OpenReservations {
     private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
-    /** For each reservation whose replacement or next extension is undecided, the key of that request. */
-    private final Map<ByteString, ByteString> undecidedChanges = new HashMap<>();
+    /** For each reservation, the keys of the undecided requests that change it or its chain. Only a group has several. */
+    private final SetMultimap<ByteString, ByteString> undecidedChanges = LinkedHashMultimap.create();
 
     /** Returns the keys of the reservations that no other request may change while {@code reservation} is undecided. */
     public static List<ByteString> listChangedKeys(Reservation reservation) {
@@ -43,9 +45,21 @@ public final class OpenReservations {
         return reservationsByKey.get(key);
     }
 
-    /** Returns the key of the undecided request that replaces or extends the reservation with {@code key}. */
+    /** Returns the key of an undecided request that replaces or extends the reservation with {@code key}. */
     public @Nullable ByteString findUndecidedChange(ByteString key) {
-        return undecidedChanges.get(key);
+        return Iterables.getFirst(undecidedChanges.get(key), null);
+    }
+
+    /** Returns the key of the undecided request that replaces {@code reservation}. */
+    public @Nullable ByteString findUndecidedReplacement(Reservation reservation) {
+        String requestId = reservation.getRequestId();
+        return undecidedChanges.get(StoreKeys.createReservationKey(reservation.getCustomer(), requestId)).stream()
+                .filter(key -> Objects.requireNonNull(find(key))
+                        .getRequest()
+                        .getReplaces()
+                        .equals(requestId))
+                .findFirst()
+                .orElse(null);
     }
 
     void load(KeyValueView store) {

@@ -7,6 +7,7 @@ import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Lender;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -128,6 +129,53 @@ class GroupChangeTest {
         scenario.finishAndExpect("new-1", Phase.CONFIRMED);
     }
 
+    /** The replacement of old-1 also changes old-0, which is the root of its chain. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releaseWaitsForGroupThatReplacesRootAndExtension(boolean rootFirst) {
+        expectConfirmed(reserve("old", createRequest(5_000, 0)));
+        scenario.reserve("old-1", createExtension("old-0"));
+        scenario.dropTypes(Signal.Type.HELD);
+        ReservationRequest root = createReplacement(0, 4_000, 1_800);
+        ReservationRequest extension = createReplacement(1, 4_000, 3_600);
+        ClientCall<GroupStatus> group = rootFirst ? reserve("new", root, extension) : reserve("new", extension, root);
+        scenario.runUntilSettled();
+
+        ClientCall<Reservation> release = scenario.release("old-0");
+        assertThat(getReservation("old-0").getPhase()).isEqualTo(Phase.CONFIRMED);
+        scenario.dropTypes();
+
+        expectConfirmed(group);
+        assertThat(release.getValue().getReplacedBy()).isEqualTo(rootFirst ? "new-0" : "new-1");
+        scenario.finishAndExpect("old-0", Phase.RELEASED);
+    }
+
+    /** Only a backup that is being replaced follows its primary. */
+    @Test
+    void backupThatIsBeingExtendedIsLeftBehind() {
+        scenario = new Scenario(
+                FederationSpec.createChain(2, 3, 20_000).addLink("parallel", "d1", "d0", 30_000),
+                BrokerOptions.DEFAULT,
+                Set.of());
+        ReservationRequest request = Scenario.createRequest("d0", "d1", 1_000);
+        scenario.reserve(
+                "primary", request.toBuilder().setPath(Path.newBuilder().addLinks("l0")));
+        scenario.reserve("backup", request.toBuilder().setDiverseFrom("primary"));
+        scenario.dropSignals(envelope -> envelope.signal().getType() == Signal.Type.HELD
+                && Envelope.parseAttempt(envelope.signal().getAttempt())
+                        .getRequestId()
+                        .equals("extension"));
+        scenario.reserve("extension", createExtension("backup"));
+
+        Reservation larger = scenario.reserve(
+                        "larger",
+                        ReservationRequest.newBuilder().setReplaces("primary").setMbps(2_000))
+                .getValue();
+
+        assertThat(larger.getLeftBehindList()).containsExactly("backup");
+        scenario.finishAndExpect("extension", Phase.CONFIRMED);
+    }
+
     @Test
     void neighbourWithoutProofBorrowsNothing() {
         scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT);
@@ -179,6 +227,10 @@ class GroupChangeTest {
         return Scenario.createRequest("d0", "d2", mbps).toBuilder()
                 .setStartS(START_S + offsetS)
                 .build();
+    }
+
+    private static ReservationRequest.Builder createExtension(String baseId) {
+        return ReservationRequest.newBuilder().setExtendedRequestId(baseId).setDurationS(3_600);
     }
 
     private static ReservationRequest createReplacement(int oldIndex, long mbps, long offsetS) {
