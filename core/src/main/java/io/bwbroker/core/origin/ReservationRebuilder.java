@@ -12,19 +12,18 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a reservation that this origin has lost, or its release, from the receipt that a neighbour has returned. */
 public record ReservationRebuilder(Coordinator coordinator) {
-    /** Returns why the reservation cannot be written yet, or null. */
-    public @Nullable String findObstacle(LocalAttempt local, CommitReceipt receipt, BooleanSupplier awaitsPrimary) {
+    /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
+    public @Nullable String findConflict(LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary) {
         if (coordinator.findOperation(createKey(local, local.attempt().getRequestId())) != null) {
             return "its request is in progress";
         }
         ReservationRequest request = receipt.getReservation().getRequest();
         String referencedId = RequestSyntax.findReferencedId(request);
-        if (referencedId == null || (request.hasDiverseFrom() && !awaitsPrimary.getAsBoolean())) {
+        if (referencedId == null || (request.hasDiverseFrom() && !awaitsPrimary)) {
             return null;
         }
         Reservation referenced = findReservation(local, referencedId);

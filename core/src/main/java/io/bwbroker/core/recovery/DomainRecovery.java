@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Scans the neighbours that the replicated {@code RecoveryState} does not list as recovered, and ends the suspension. */
@@ -86,6 +87,13 @@ final class DomainRecovery {
         return isPending(neighbourId) && (scan == null || !scan.hasScanned());
     }
 
+    /** Returns the neighbours whose first scan a suspended domain waits for. */
+    Set<String> listUnscannedNeighbours() {
+        return isSuspended()
+                ? getNeighbours().stream().filter(this::awaitsFirstScan).collect(Collectors.toSet())
+                : Set.of();
+    }
+
     /** Two neighbours that recover from each other each add 1 to the other's depth, until no path could be longer. */
     int getDepth() {
         int depth = NeighbourScan.FULL_DEPTH;
@@ -101,7 +109,7 @@ final class DomainRecovery {
         return state.getConfig().getTopology().getNeighbours(state.getDomainId());
     }
 
-    void suspend() {
+    void suspendAdmission() {
         RecoveryState recoveryState = getState();
         appendState(RecoveryState.newBuilder()
                 .setSuspended(true)
@@ -122,7 +130,7 @@ final class DomainRecovery {
     }
 
     /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
-    void resume(String actor, boolean force) {
+    void resumeAdmission(String actor, boolean force) {
         RecoveryState recoveryState = getState();
         if (recoveryState == null || !recoveryState.getSuspended()) {
             return;
@@ -212,8 +220,7 @@ final class DomainRecovery {
     }
 
     private @Nullable String adoptRecord(VerifiedRecord record) {
-        return adopter.adoptRecord(
-                record, () -> isSuspended() && getNeighbours().stream().anyMatch(this::awaitsFirstScan));
+        return adopter.adoptRecord(record, listUnscannedNeighbours());
     }
 
     private @Nullable RecoveryState getState() {

@@ -32,7 +32,7 @@ final class NeighbourScan {
     private static final int MAX_DEFERRED_COUNT = 4096;
     private static final int MAX_RETRY_COUNT = 256;
 
-    private record DeferredRecord(VerifiedRecord record, String obstacle) {}
+    private record DeferredRecord(VerifiedRecord record, String conflictReason) {}
 
     private final LeaderLog log;
     private final Scheduler scheduler;
@@ -104,7 +104,7 @@ final class NeighbourScan {
     Stream<Conflict> streamConflicts() {
         return deferredRecords.values().stream()
                 .map(deferred ->
-                        new Conflict(deferred.record.local().getReservationId(), neighbourId, deferred.obstacle));
+                        new Conflict(deferred.record.local().getReservationId(), neighbourId, deferred.conflictReason));
     }
 
     void retryDeferredRecords() {
@@ -182,11 +182,11 @@ final class NeighbourScan {
     }
 
     private void adoptRecord(VerifiedRecord record) {
-        String obstacle = adopter.apply(record);
-        if (obstacle == null) {
+        String conflictReason = adopter.apply(record);
+        if (conflictReason == null) {
             deferredRecords.remove(record.local().key());
         } else if (deferredRecords.size() < MAX_DEFERRED_COUNT) {
-            deferredRecords.put(record.local().key(), new DeferredRecord(record, obstacle));
+            deferredRecords.put(record.local().key(), new DeferredRecord(record, conflictReason));
         } else {
             overflowed = true;
         }
@@ -198,7 +198,7 @@ final class NeighbourScan {
                 .build());
     }
 
-    /** Waiting for the adopted records bounds the uncommitted log. */
+    /** Waiting for the adopted records bounds the log that awaits replication. */
     private void requestNextPage(ScanRequest previous) {
         ScanRequest next =
                 previous.toBuilder().setPageIndex(previous.getPageIndex() + 1).build();

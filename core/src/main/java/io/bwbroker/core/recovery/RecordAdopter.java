@@ -18,11 +18,12 @@ import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the commit and the release of a verified record, as far as this domain lacks them and has room. */
@@ -35,7 +36,7 @@ record RecordAdopter(
         ReservationRebuilder reservations,
         RecoveredReplacements replacements) {
     /**
-     * Returns whether {@code record} shows a signal that follows a committed record of this domain, which is gone. A vote
+     * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
      * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
      */
     boolean provesLoss(VerifiedRecord record, String neighbourId) {
@@ -55,10 +56,10 @@ record RecordAdopter(
     /**
      * Returns what prevents the adoption for now, or null if nothing remains to be done.
      *
-     * @param awaitsPrimary whether a backup waits for the reservation that it is diverse from
+     * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
      */
     @Nullable
-    String adoptRecord(VerifiedRecord record, BooleanSupplier awaitsPrimary) {
+    String adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours) {
         LocalAttempt local = record.local();
         Segment existing = log.findSegment(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
@@ -67,20 +68,25 @@ record RecordAdopter(
         if (existing == null && replacements.awaitReplacedSegment(record)) {
             return "the reservation that it replaces is not recovered";
         }
-        String obstacle = local.isOrigin() ? reservations.findObstacle(local, record.receipt(), awaitsPrimary) : null;
+        if (existing == null && replacements.mayLackRelease(record.getAttemptContext(), unscannedNeighbours)) {
+            return "the release of the reservation that it replaces may not be recovered";
+        }
+        String conflict = local.isOrigin()
+                ? reservations.findConflict(local, record.receipt(), !unscannedNeighbours.isEmpty())
+                : null;
         AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
-        if (obstacle == null && existing == null) {
-            obstacle = addCommit(adoption, record);
+        if (conflict == null && existing == null) {
+            conflict = addCommit(adoption, record);
             // Later reservations may have taken the room of one that was replaced.
-            VerifiedRecord released = obstacle != null && adoption.hasHold()
+            VerifiedRecord released = conflict != null && adoption.hasHold()
                     ? replacements.findRelease(record, adoption.getHold())
                     : null;
             if (released != null) {
-                return adoptRecord(released, awaitsPrimary);
+                return adoptRecord(released, unscannedNeighbours);
             }
         }
-        if (obstacle != null) {
-            return obstacle;
+        if (conflict != null) {
+            return conflict;
         }
         Segment segment = existing != null
                 ? existing
@@ -137,9 +143,9 @@ record RecordAdopter(
             adoption.setReplacesHold(true);
         } else {
             Allocation.Builder allocation = local.createAllocation();
-            String obstacle = collectOwnLinks(local, allocation);
-            if (obstacle != null) {
-                return obstacle;
+            String conflict = collectOwnLinks(local, allocation);
+            if (conflict != null) {
+                return conflict;
             }
             hold = replacements.addReplacement(
                     new DecisionFactory(state, environment)
@@ -169,17 +175,24 @@ record RecordAdopter(
         return null;
     }
 
-    /** The past may exceed a capacity that was lowered since. */
+    /** The past may exceed a capacity that was lowered since. An outage stops sales, but ends no reservation. */
     private @Nullable String findFullLink(Allocation allocation) {
         long startS = Math.max(allocation.getStartS(), clockGuard.getPastEndS());
         for (String linkId : allocation.getLinksList()) {
             LinkCalendar calendar = state.getLinks().getCalendar(linkId);
             if (startS < allocation.getEndS()
-                    && calendar.getFreeMbps(startS, allocation.getEndS()) < allocation.getMbps()) {
+                    && calendar.getFreeMbps(startS, allocation.getEndS(), listMaintenanceWindows(linkId))
+                            < allocation.getMbps()) {
                 return "mbps=" + allocation.getMbps() + " does not fit on " + linkId;
             }
         }
         return null;
+    }
+
+    private List<MaintenanceWindow> listMaintenanceWindows(String linkId) {
+        return state.getConfig().getMessage().getMaintenanceWindowsList().stream()
+                .filter(window -> window.getLink().equals(linkId))
+                .toList();
     }
 
     private ReleaseRecord createRelease(Segment segment, VerifiedRecord record) {

@@ -16,6 +16,7 @@ import io.bwbroker.proto.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class RecoveredReplacements {
 
     /** Returns true, and remembers {@code record}, if it replaces an attempt through this domain that is not recovered. */
     boolean awaitReplacedSegment(VerifiedRecord record) {
-        ByteString attempt = getAttemptContext(record).getReplacedAttempt();
+        ByteString attempt = record.getAttemptContext().getReplacedAttempt();
         if (attempt.isEmpty()
                 || LocalAttempt.parse(attempt, state.getDomainId()) == null
                 || log.findSegment(attempt) != null) {
@@ -49,11 +50,25 @@ final class RecoveredReplacements {
         return true;
     }
 
+    /**
+     * Returns whether one of {@code unscannedNeighbours} may return a release of the attempt that {@code context} replaces. A
+     * termination can have preceded the replacement, whose commit would now write another credit.
+     */
+    boolean mayLackRelease(AttemptContext context, Set<String> unscannedNeighbours) {
+        Segment old =
+                unscannedNeighbours.isEmpty() || context.getReplacedAttempt().isEmpty()
+                        ? null
+                        : log.findSegment(context.getReplacedAttempt());
+        return old != null
+                && !old.hasReleasedAtS()
+                && unscannedNeighbours.stream().anyMatch(id -> BorderRecords.crossesBorder(old.getHold(), id));
+    }
+
     /** Returns {@code hold} with what it replaces, if {@code record} proves that. */
     Hold addReplacement(Hold.Builder hold, VerifiedRecord record) {
         Replacement.Builder replacement = findReplacement(record, log::findSegment);
         if (replacement != null) {
-            hold.setReplacement(replacement).setContext(getAttemptContext(record));
+            hold.setReplacement(replacement).setContext(record.getAttemptContext());
         }
         return hold.build();
     }
@@ -73,7 +88,7 @@ final class RecoveredReplacements {
         Segment credited = Billing.addDisruptionCredits(
                 segment.toBuilder()
                         .addExtraCreditsMicros(replacement.getCreditMicros())
-                        .addAllDisruptions(getAttemptContext(waiting).getDisruptionsList())
+                        .addAllDisruptions(waiting.getAttemptContext().getDisruptionsList())
                         .build(),
                 List.of(hold.getOffer()),
                 getReleaseTimeS(waiting));
@@ -110,11 +125,5 @@ final class RecoveredReplacements {
 
     private static long getReleaseTimeS(VerifiedRecord replacement) {
         return replacement.local().attempt().getArrivalMs() / 1000;
-    }
-
-    private static AttemptContext getAttemptContext(VerifiedRecord record) {
-        return record.receipt().hasContext()
-                ? record.receipt().getContext()
-                : record.local().context();
     }
 }

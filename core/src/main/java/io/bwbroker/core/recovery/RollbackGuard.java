@@ -34,7 +34,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a leader from acting on a state that has lost committed records. It exchanges evidence with the neighbours,
+ * Keeps a leader from acting on a state that has lost durable records. It exchanges evidence with the neighbours,
  * suspends the domain when one returns its own signature on an attempt that it does not know, and decides which calls and
  * signals may pass meanwhile. See docs/recovery.md.
  */
@@ -55,6 +55,7 @@ public final class RollbackGuard implements SignalFilter {
     private final Runnable rollbackListener;
     private final BorderChannel channel;
     private final BorderRecords records;
+    private final RecoveredReplacements replacements;
     private final RecordAdopter adopter;
     private final WitnessWait witnessWait;
     private final DomainRecovery recovery;
@@ -86,14 +87,9 @@ public final class RollbackGuard implements SignalFilter {
         participant = coordinator.getParticipant();
         channel = new BorderChannel(environment);
         records = new BorderRecords(state.getDomainId(), state.getHeader());
+        replacements = new RecoveredReplacements(state, log);
         adopter = new RecordAdopter(
-                state,
-                log,
-                clockGuard,
-                environment,
-                participant,
-                new ReservationRebuilder(coordinator),
-                new RecoveredReplacements(state, log));
+                state, log, clockGuard, environment, participant, new ReservationRebuilder(coordinator), replacements);
         witnessWait = new WitnessWait(scheduler, environment);
         recovery = new DomainRecovery(
                 state, log, scheduler, environment, channel, records, adopter, this::onRecoveryProgress);
@@ -181,7 +177,7 @@ public final class RollbackGuard implements SignalFilter {
 
     /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
     public void resumeAdmission(String actor, boolean force) {
-        recovery.resume(actor, force);
+        recovery.resumeAdmission(actor, force);
     }
 
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
@@ -219,7 +215,7 @@ public final class RollbackGuard implements SignalFilter {
     public boolean interceptSignal(LocalAttempt local, Signal signal, boolean active) {
         return switch (signal.getType()) {
             case HOLD, PROBE, QUOTE -> interceptAdmission(local, signal);
-            case COMMIT -> !active && interceptCommit(local, signal);
+            case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal);
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local, signal);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local, signal);
             // The scan may bring the time at which the lost state has released.
@@ -240,6 +236,10 @@ public final class RollbackGuard implements SignalFilter {
             return true;
         }
         return local.isLast() && delayUntilWitnesses(local.getUpstreamDomain(), signal);
+    }
+
+    private boolean mayLackReplacedRelease(LocalAttempt local) {
+        return local.hasContext() && replacements.mayLackRelease(local.context(), recovery.listUnscannedNeighbours());
     }
 
     /** A vote leaves a hold or a segment, so a {@code COMMIT} without either is evidence too. */
@@ -300,7 +300,7 @@ public final class RollbackGuard implements SignalFilter {
         if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
             examineRecord(neighbourId, record);
         } else {
-            adopter.adoptRecord(record, () -> false);
+            adopter.adoptRecord(record, recovery.listUnscannedNeighbours());
             tracer.reportCommit(record.local());
         }
     }
@@ -319,7 +319,7 @@ public final class RollbackGuard implements SignalFilter {
             }
         }
         if (!evidence.getIncomplete()) {
-            witnessWait.markHeard(neighbourId);
+            witnessWait.recordEvidence(neighbourId);
         }
     }
 
@@ -340,7 +340,7 @@ public final class RollbackGuard implements SignalFilter {
                 neighbourId + " has this domain's signature on a lost record of the attempt "
                         + record.local().getAttemptId());
         participant.dropUnansweredHolds();
-        recovery.suspend();
+        recovery.suspendAdmission();
         rollbackListener.run();
         return true;
     }

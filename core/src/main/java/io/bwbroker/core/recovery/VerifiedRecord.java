@@ -2,6 +2,7 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
@@ -31,6 +32,10 @@ record VerifiedRecord(
         return isReleased()
                 ? releaseTimesS.getFirst() * 1000 + 999
                 : local.attempt().getArrivalMs();
+    }
+
+    AttemptContext getAttemptContext() {
+        return receipt.hasContext() ? receipt.getContext() : local.context();
     }
 
     boolean isCredited() {

@@ -48,7 +48,7 @@ final class WitnessWait {
         }
     }
 
-    void markHeard(String neighbourId) {
+    void recordEvidence(String neighbourId) {
         if (unheardNeighbours.remove(neighbourId) && !isWaiting()) {
             runDelayedTasks();
         }

@@ -6,6 +6,8 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.RefundTier;
@@ -14,10 +16,12 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -165,6 +169,55 @@ class RestoreTest {
                 .isEqualTo(Reply.Kind.CONFLICT);
         scenario.changeConfig("d3", raise);
         scenario.startAndResume("d3");
+        scenario.finish();
+    }
+
+    /** The outage was withdrawn, and the link sold again, after the backup. */
+    @Test
+    void outageOfBackupDoesNotBlockRecovery() {
+        Outage outage = Outage.newBuilder()
+                .setId("cut")
+                .setLink("l2")
+                .setStartS(Scheduler.EPOCH_MS / 1000 + 600)
+                .setEndS(Scheduler.EPOCH_MS / 1000 + 1_200)
+                .build();
+        scenario.await(scenario.checker.<OutageStatus>callLeader(
+                        "d3", (node, callback) -> node.getBroker().putOutage("operator", outage, callback)))
+                .getValue();
+        Snapshot backup = scenario.createSnapshot("d3");
+        scenario.await(scenario.checker.<Boolean>callLeader(
+                "d3", (node, callback) -> node.getBroker().withdrawOutage("operator", "cut", callback)));
+        assertThat(scenario.reserve("feed", 8_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+
+        scenario.restore("d3", backup);
+        scenario.startAndResume("d3");
+
+        scenario.finish();
+    }
+
+    /** The backup has the hold of a replacement, whose commit would credit the old reservation less than its termination did. */
+    @Test
+    void recoversTerminationThatPrecededReplacement() {
+        scenario.reserve("old", 8_000);
+        scenario.dropSignals("d1", "d0", Signal.Type.HELD);
+        ClientCall<Reservation> replacement = scenario.checker.reserve(
+                "d0",
+                "new",
+                ReservationRequest.newBuilder()
+                        .setReplaces("old")
+                        .setMbps(1_000)
+                        .build());
+        Snapshot backup = scenario.createSnapshot("d3");
+        scenario.runForMs(1_500);
+        scenario.checker.<Termination>callLeader(
+                "d3", (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/old", "unpaid", callback));
+        scenario.runForMs(500);
+        scenario.deliverAllSignals();
+        assertThat(scenario.await(replacement).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+
+        scenario.restore("d3", backup);
+        scenario.startAndResume("d3");
+
         scenario.finish();
     }
 

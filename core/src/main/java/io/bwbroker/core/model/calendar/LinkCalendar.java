@@ -46,7 +46,14 @@ public final class LinkCalendar {
         return getRemainingMbps(total, startS, endS);
     }
 
-    /** Returns whether {@link #getFreeMbps} is at least {@code mbps}. It reads no calendar on a link that is far from full. */
+    /** As {@link #getFreeMbps(long, long)}, with {@code windows} in place of the link's own. */
+    public long getFreeMbps(long startS, long endS, List<MaintenanceWindow> windows) {
+        return Math.min(
+                capacityMbps - total.getPeak(startS, endS),
+                new MaintenanceSchedule(windows).getRemainingMbps(total, startS, endS));
+    }
+
+    /** Returns whether {@link #getFreeMbps(long, long)} is at least {@code mbps}. It reads no calendar on a link that is far from full. */
     public boolean hasRoom(long startS, long endS, long mbps) {
         return (maintenanceWindows.isEmpty() && total.getPeakBound() + mbps <= capacityMbps)
                 || getFreeMbps(startS, endS) >= mbps;
