@@ -34,6 +34,10 @@ final class AppendedRows {
         return view;
     }
 
+    boolean isAboveFloor(byte[] key) {
+        return floorKey != null && Arrays.compareUnsigned(key, floorKey) > 0;
+    }
+
     void addRow(int arenaOffset) {
         if (rowCount == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * rowCount);

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    private static final long BATCH_BYTES = 480 << 10;
+    /**
+     * A batch ends when either its appended rows or its other changes reach this size. Every batch writes the witnesses and
+     * the holds in flight, so their size must not shorten it (journal/cpu-per-setup.md).
+     */
+    private static final long BATCH_BYTES = 896 << 10;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
@@ -115,11 +119,15 @@ public final class RocksStore implements ReplicaStore {
         return change;
     }
 
+    /** No buffer has a change of {@code key}. */
     private Database.@Nullable Lookup lookUpInMemory(ByteString key) {
         if (lastLookup != null && lastLookup.key().equals(key)) {
             return lastLookup.result();
         }
-        Database.Lookup result = database.lookUpInMemory(key.toByteArray());
+        // Attempts on different paths overtake each other, so a new key is often just below its mark.
+        byte[] keyBytes = key.toByteArray();
+        Database.Lookup result =
+                buffer.isAboveFloor(keyBytes) ? Database.Lookup.ABSENT : database.lookUpInMemory(keyBytes);
         lastLookup = result == null ? null : new CachedLookup(key, result);
         return result;
     }
@@ -191,7 +199,7 @@ public final class RocksStore implements ReplicaStore {
         hasUnmarkedWrites = false;
         if (!requestedFlushes.isEmpty()) {
             startRequestedFlushes();
-        } else if (buffer.getByteCount() >= BATCH_BYTES) {
+        } else if (buffer.hasReached(BATCH_BYTES)) {
             queueBuffer();
         }
         while (!queuedBatches.isEmpty()

@@ -84,6 +84,17 @@ final class WriteBuffer implements Database.BatchContent {
         return arena.getByteCount() + updateByteCount;
     }
 
+    /** Returns whether the appended rows or the other changes have {@code byteCount} bytes. */
+    boolean hasReached(long byteCount) {
+        return Math.max(arena.getByteCount(), updateByteCount) >= byteCount;
+    }
+
+    /** Returns true only if {@code key} was never written before this buffer. */
+    boolean isAboveFloor(byte[] key) {
+        AppendedRows rows = appendedRows.get(HighWaterMarks.getPrefix(key));
+        return rows != null && rows.isAboveFloor(key);
+    }
+
     /** Adds a row, and raises its mark in {@code marks}. If {@code key} is in a sequence, it has never been written. */
     void appendRow(byte[] key, MessageLite value, HighWaterMarks marks) {
         ByteString prefix = HighWaterMarks.getPrefix(key);

@@ -127,6 +127,19 @@ class SequenceStorageTest {
     }
 
     @Test
+    void overtakenAttemptIsResidentUntilItsBatchIsWritten() {
+        appendSegments("north", IntStream.range(0, ROW_COUNT));
+        try (RocksStore store = openStore()) {
+            store.append(createKey("north", ROW_COUNT + 1), createValue(ROW_COUNT + 1));
+            assertThat(store.isResident(createKey("north", ROW_COUNT))).isTrue();
+            assertThat(store.get(createKey("north", ROW_COUNT), StringValue.parser()))
+                    .isNull();
+            assertThat(store.get(createKey("north", ROW_COUNT - 1), StringValue.parser()))
+                    .isEqualTo(createValue(ROW_COUNT - 1));
+        }
+    }
+
+    @Test
     void attemptFarAheadOfItsOriginHidesNoOtherAttempt() {
         appendSegments("north", IntStream.of(0, Integer.MAX_VALUE));
         appendSegments("north", IntStream.range(1, ROW_COUNT));
