@@ -55,6 +55,9 @@ final class NodeConnection extends Http2EventAdapter {
     /** The last read, or the first request after an idle period. */
     private long activityNanos;
 
+    /** No awaited exchange times out earlier. */
+    private long nextTimeoutNanos = System.nanoTime();
+
     private long lastTimerNanos;
     private boolean pingSent;
     private boolean silent;
@@ -103,6 +106,7 @@ final class NodeConnection extends Http2EventAdapter {
         int streamId = nextStreamId;
         nextStreamId += 2;
         exchanges.put(streamId, exchange);
+        limitNextTimeout(exchange);
         Http2Headers headers = new DefaultHttp2Headers(false, 8)
                 .method(call.kind().method)
                 .scheme(HTTPS)
@@ -130,7 +134,9 @@ final class NodeConnection extends Http2EventAdapter {
             }
             return false;
         }
-        expireExchanges(open, nowNanos);
+        if (nowNanos - nextTimeoutNanos >= 0) {
+            expireExchanges(open, nowNanos);
+        }
         if (nowNanos - lastTimerNanos > silenceTimeoutNanos / 2) {
             // This event loop has stalled, so the node's answers may be waiting unread.
             activityNanos = nowNanos;
@@ -152,11 +158,20 @@ final class NodeConnection extends Http2EventAdapter {
         return List.copyOf(exchanges.values());
     }
 
+    private void limitNextTimeout(Exchange exchange) {
+        if (exchange.timeoutNanos - nextTimeoutNanos < 0) {
+            nextTimeoutNanos = exchange.timeoutNanos;
+        }
+    }
+
     private void expireExchanges(ChannelHandlerContext open, long nowNanos) {
+        nextTimeoutNanos = nowNanos + Long.MAX_VALUE / 2;
         List<Integer> expiredStreamIds = new ArrayList<>();
         for (var entry : exchanges.entries()) {
             if (entry.value().awaited && nowNanos - entry.value().timeoutNanos >= 0) {
                 expiredStreamIds.add(entry.key());
+            } else if (entry.value().awaited) {
+                limitNextTimeout(entry.value());
             }
         }
         for (int streamId : expiredStreamIds) {
