@@ -14,7 +14,7 @@ import org.apache.kafka.snapshot.RawSnapshotReader;
 import org.apache.kafka.snapshot.RawSnapshotWriter;
 
 /** A Raft snapshot. It holds no application state, so it stays in memory and is stored in every {@link Checkpoint}. */
-record SnapshotMarker(OffsetAndEpoch snapshotId, byte[] content) implements RawSnapshotReader {
+public record SnapshotMarker(OffsetAndEpoch snapshotId, byte[] content) implements RawSnapshotReader {
     static final int MAX_BYTES = 64 << 10;
 
     @Override
@@ -34,13 +34,13 @@ record SnapshotMarker(OffsetAndEpoch snapshotId, byte[] content) implements RawS
         return MemoryRecords.readableRecords(ByteBuffer.wrap(content));
     }
 
-    static final class Writer implements RawSnapshotWriter {
+    public static final class Writer implements RawSnapshotWriter {
         private final OffsetAndEpoch snapshotId;
         private final Consumer<SnapshotMarker> onFrozen;
         private final ByteArrayOutputStream content = new ByteArrayOutputStream();
         private boolean frozen;
 
-        Writer(OffsetAndEpoch snapshotId, Consumer<SnapshotMarker> onFrozen) {
+        public Writer(OffsetAndEpoch snapshotId, Consumer<SnapshotMarker> onFrozen) {
             this.snapshotId = snapshotId;
             this.onFrozen = onFrozen;
         }

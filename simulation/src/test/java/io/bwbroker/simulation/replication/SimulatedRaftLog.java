@@ -2,6 +2,7 @@ package io.bwbroker.simulation.replication;
 
 import com.google.common.primitives.Bytes;
 import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.log.SnapshotMarker;
 import io.bwbroker.raft.log.SyncTimer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,9 +16,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.record.internal.UnalignedMemoryRecords;
-import org.apache.kafka.common.record.internal.UnalignedRecords;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.raft.Isolation;
 import org.apache.kafka.raft.LogAppendInfo;
 import org.apache.kafka.raft.LogFetchInfo;
@@ -250,12 +248,16 @@ final class SimulatedRaftLog implements DurableRaftLog {
 
     @Override
     public Optional<RawSnapshotWriter> createNewSnapshotUnchecked(OffsetAndEpoch snapshotId) {
-        return disk.snapshots.containsKey(snapshotId) ? Optional.empty() : Optional.of(new Writer(snapshotId));
+        return disk.snapshots.containsKey(snapshotId)
+                ? Optional.empty()
+                : Optional.of(new SnapshotMarker.Writer(
+                        snapshotId, marker -> disk.snapshots.put(snapshotId, marker.content())));
     }
 
     @Override
     public Optional<RawSnapshotReader> readSnapshot(OffsetAndEpoch snapshotId) {
-        return Optional.ofNullable(disk.snapshots.get(snapshotId)).map(content -> new Reader(snapshotId, content));
+        return Optional.ofNullable(disk.snapshots.get(snapshotId))
+                .map(content -> new SnapshotMarker(snapshotId, content));
     }
 
     @Override
@@ -278,66 +280,5 @@ final class SimulatedRaftLog implements DurableRaftLog {
 
     private static MemoryRecords wrapRecords(byte[] bytes) {
         return MemoryRecords.readableRecords(ByteBuffer.wrap(bytes));
-    }
-
-    private record Reader(OffsetAndEpoch snapshotId, byte[] content) implements RawSnapshotReader {
-        @Override
-        public long sizeInBytes() {
-            return content.length;
-        }
-
-        @Override
-        public UnalignedRecords slice(long position, int size) {
-            int start = (int) position;
-            return new UnalignedMemoryRecords(
-                    ByteBuffer.wrap(content).slice(start, Math.min(size, content.length - start)));
-        }
-
-        @Override
-        public Records records() {
-            return wrapRecords(content);
-        }
-    }
-
-    private final class Writer implements RawSnapshotWriter {
-        private final OffsetAndEpoch snapshotId;
-        private byte[] content = {};
-
-        Writer(OffsetAndEpoch snapshotId) {
-            this.snapshotId = snapshotId;
-        }
-
-        @Override
-        public OffsetAndEpoch snapshotId() {
-            return snapshotId;
-        }
-
-        @Override
-        public long sizeInBytes() {
-            return content.length;
-        }
-
-        @Override
-        public void append(MemoryRecords records) {
-            append(new UnalignedMemoryRecords(records.buffer()));
-        }
-
-        @Override
-        public void append(UnalignedMemoryRecords records) {
-            content = Bytes.concat(content, Utils.toArray(records.buffer()));
-        }
-
-        @Override
-        public boolean isFrozen() {
-            return disk.snapshots.containsKey(snapshotId);
-        }
-
-        @Override
-        public void freeze() {
-            disk.snapshots.put(snapshotId, content);
-        }
-
-        @Override
-        public void close() {}
     }
 }
