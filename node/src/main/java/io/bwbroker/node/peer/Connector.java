@@ -23,10 +23,13 @@ import java.net.SocketException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +93,11 @@ final class Connector {
         return future;
     }
 
+    /** Lets the handshakes of neighbours proceed. Call it after each change of the identity's directory. */
+    void acceptNeighbours() {
+        edgeLoop.execute(acceptor::resumeHandshakes);
+    }
+
     /** Continues an incoming connection after its TLS handshake. {@code earlyData} is the plaintext received so far. */
     void adoptChannel(Channel channel, long openTimeNs, ByteBuf earlyData) {
         ConnectionHandler handler = new ConnectionHandler(this, channel, null);
@@ -122,6 +130,11 @@ final class Connector {
         // Signing and certificate verification run on the worker, so many handshakes at once do not delay Raft.
         SslHandler tls = identity.getPeerClientContext().newHandler(channel.alloc(), worker);
         tls.setHandshakeTimeoutMillis(0);
+        if (!dialledEndpoint.getName().domain().equals(config.domain())) {
+            SSLParameters parameters = tls.engine().getSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(PeerAcceptor.NEIGHBOUR_SERVER_NAME)));
+            tls.engine().setSSLParameters(parameters);
+        }
         channel.pipeline().addLast(tls, new ConnectionHandler(this, channel, dialledEndpoint));
     }
 

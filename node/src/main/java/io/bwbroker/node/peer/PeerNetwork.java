@@ -80,6 +80,7 @@ public final class PeerNetwork implements AutoCloseable {
         group.setDirectoryAddresses(nodesByDomainId.getOrDefault(domainId, List.of()));
         nodesByDomainId.keySet().retainAll(new Topology(directory).getNeighbours(domainId));
         neighbours.setNeighbours(nodesByDomainId);
+        connector.acceptNeighbours();
     }
 
     public void setStatus(Replica.Status status) {

@@ -141,6 +141,25 @@ class NeighbourSessionsTest extends PeerTestBase {
     }
 
     @Test
+    void handshakeOfNeighbourWaitsForDirectory() throws Exception {
+        TestPeer starting = startPeer(domainC, 0, null);
+        PeerEndpoint endpoint = leaderB.callOnLoop(
+                () -> ((NeighbourSessions) leaderB.network.getNeighbours()).findEndpoint(new PeerName("c", "c-n0")));
+        waitUntil(() -> assertThat(leaderB.callOnLoop(endpoint::isHandshaking)).isTrue());
+
+        Thread.sleep(500);
+        assertThat(leaderB.callOnLoop(endpoint::isHandshaking)).isTrue();
+
+        starting.setDirectory(directory);
+        waitUntil(() -> assertThat(findConnection(starting, "b", "b-n0")).isNotNull());
+    }
+
+    @Test
+    void memberConnectsBeforeDirectory() throws IOException {
+        startPeer(domainB, 1, null).waitForLastEvent("+0");
+    }
+
+    @Test
     void followsLinksInDirectory() {
         leaderA.setDirectory(createDirectory(domainA.createDescriptor(), domainB.createDescriptor()));
         leaderA.waitForLastEvent("-b");

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -43,7 +44,7 @@ abstract class PeerTestBase {
         return startPeer(domain, index, directory);
     }
 
-    TestPeer startPeer(TestDomain domain, int index, Directory initialDirectory) throws IOException {
+    TestPeer startPeer(TestDomain domain, int index, @Nullable Directory initialDirectory) throws IOException {
         TestPeer peer = new TestPeer(domain.createConfig(index), initialDirectory, useIoThreads);
         peers.add(peer);
         return peer;

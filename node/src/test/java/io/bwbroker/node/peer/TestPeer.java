@@ -25,6 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link PeerNetwork} on its own event loop, which records what its listeners receive. */
 final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport.Listener {
@@ -42,7 +43,7 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
     private final EventLoops loops;
     private CountDownLatch resumeLatch = new CountDownLatch(0);
 
-    TestPeer(NodeConfig config, Directory directory, boolean useIoThreads) {
+    TestPeer(NodeConfig config, @Nullable Directory directory, boolean useIoThreads) {
         loops = EventLoops.create(eventLoop, useIoThreads);
         this.config = config;
         network = new PeerNetwork(config, NodeIdentity.load(config), loops, ForkJoinPool.commonPool());
@@ -50,7 +51,9 @@ final class TestPeer implements AutoCloseable, NeighbourListener, GroupTransport
                     network.setNeighbourListener(this);
                     network.setFatalErrorHandler(fatalErrors::add);
                     network.getGroupTransport().setListener(this);
-                    network.setDirectory(directory);
+                    if (directory != null) {
+                        network.setDirectory(directory);
+                    }
                     return network.bind();
                 })
                 .syncUninterruptibly();
