@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -89,6 +90,22 @@ public final class Transports {
         return channel instanceof EpollSocketChannel epollChannel
                 && channel.isOpen()
                 && epollChannel.tcpInfo().lastAckRecv() < periodMs;
+    }
+
+    /** Returns whether data is unacknowledged, and no acknowledgement has arrived for {@code periodMs}. It is always false on NIO. */
+    public static boolean isAckOverdue(Channel channel, long periodMs) {
+        if (!(channel instanceof EpollSocketChannel epollChannel) || !channel.isOpen()) {
+            return false;
+        }
+        EpollTcpInfo info = epollChannel.tcpInfo();
+        return info.unacked() > 0 && info.lastAckRecv() >= periodMs;
+    }
+
+    /** Returns whether the retransmission timer has expired since the last acknowledgement. It is always false on NIO. */
+    public static boolean hasRetransmissionTimedOut(Channel channel) {
+        return channel instanceof EpollSocketChannel epollChannel
+                && channel.isOpen()
+                && epollChannel.tcpInfo().retransmits() > 0;
     }
 
     /**

@@ -27,7 +27,7 @@ final class Dialler {
     private List<InetSocketAddress> addresses = List.of();
     private @Nullable Future<?> timer;
     private long attemptCount;
-    private long lastAttemptTimeMs = getTimeMs() - TimeUnit.HOURS.toMillis(1);
+    private long lastAttemptTimeMs = getMonotonicMs() - TimeUnit.HOURS.toMillis(1);
 
     Dialler(EventLoop eventLoop, Function<InetSocketAddress, ChannelFuture> connectFunction) {
         this.eventLoop = eventLoop;
@@ -44,7 +44,7 @@ final class Dialler {
         stop();
         long randomDelayMs = ThreadLocalRandom.current().nextLong(schedule.minDelayMs(), schedule.maxDelayMs() + 1);
         // This limits the handshake rate with a peer that closes every connection at once.
-        long remainingIntervalMs = lastAttemptTimeMs + schedule.minIntervalMs() - getTimeMs();
+        long remainingIntervalMs = lastAttemptTimeMs + schedule.minIntervalMs() - getMonotonicMs();
         scheduleAttempt(
                 Math.max(minDelayMs, Math.max(randomDelayMs, remainingIntervalMs)), schedule.minIntervalMs(), schedule);
     }
@@ -84,11 +84,11 @@ final class Dialler {
 
     private boolean isAttemptDue() {
         return attempts.isEmpty()
-                || (!hasActiveAttempt() && getTimeMs() - lastAttemptTimeMs >= PARALLEL_ATTEMPT_INTERVAL_MS);
+                || (!hasActiveAttempt() && getMonotonicMs() - lastAttemptTimeMs >= PARALLEL_ATTEMPT_INTERVAL_MS);
     }
 
     private void startAttempt() {
-        lastAttemptTimeMs = getTimeMs();
+        lastAttemptTimeMs = getMonotonicMs();
         ChannelFuture connectFuture = connectFunction.apply(addresses.get((int) (attemptCount++ % addresses.size())));
         Channel channel = connectFuture.channel();
         // Without a free file descriptor, Netty returns a placeholder channel that never closes.
@@ -98,7 +98,7 @@ final class Dialler {
         }
     }
 
-    private static long getTimeMs() {
+    private static long getMonotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

@@ -67,6 +67,11 @@ final class GroupConnections implements GroupTransport {
         return connection == null ? 0 : Transports.getRetransmitCount(connection.getChannel());
     }
 
+    boolean isAckOverdue(int memberIndex, long periodMs) {
+        PeerConnection connection = findConnection(memberIndex);
+        return connection != null && Transports.isAckOverdue(connection.getChannel(), periodMs);
+    }
+
     @Nullable
     PeerEndpoint findEndpoint(PeerName name) {
         for (PeerEndpoint endpoint : endpointsByIndex.values()) {

@@ -8,6 +8,7 @@ import io.bwbroker.node.peer.NeighbourConnection.Status;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Signal;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -43,7 +44,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
 
     /** A session without a frame or a TCP acknowledgement for this long has missed a heartbeat. */
     private static final long SESSION_SILENCE_MS = NeighbourSessions.TICK_INTERVAL_MS + 250;
-    /** Ends before {@link #SESSION_SILENCE_MS}, so that a neighbour that fails never looks reachable to followers only. */
+    /** No session counts as silent sooner, so that a neighbour that fails never looks reachable to followers only. */
     private static final long PROBE_SILENCE_MS = 250;
     /** A follower probes about this many times per tick interval. */
     private static final int PROBES_PER_TICK = 5;
@@ -84,8 +85,11 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     /** Returns whether the network carries this node's packets to the neighbour's leader and back. */
     boolean isReachable() {
         if (selected != null) {
-            return selected.hasReceivedFrame(SESSION_SILENCE_MS)
-                    || Transports.hasReceivedAck(selected.getConnection().getChannel(), SESSION_SILENCE_MS);
+            Channel channel = selected.getConnection().getChannel();
+            return selected.hasReceivedFrame(PROBE_SILENCE_MS)
+                    || (!Transports.hasRetransmissionTimedOut(channel)
+                            && (selected.hasReceivedFrame(SESSION_SILENCE_MS)
+                                    || Transports.hasReceivedAck(channel, SESSION_SILENCE_MS)));
         }
         if (owner.getLeaderTerm() != NO_TERM) {
             return endpointsByNodeId.values().stream().anyMatch(PeerEndpoint::isHandshaking);
@@ -96,10 +100,10 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     }
 
     /** Makes a follower ask every node of the neighbour for its status, or stop dialling them unless {@code enabled}. */
-    void probe(boolean enabled) {
+    void setProbing(boolean enabled) {
         probeCount = enabled && owner.getLeaderTerm() == NO_TERM ? probeCount + 1 : 0;
         if (probeCount > 0 && probeCount % PROBES_PER_TICK == 0) {
-            tick();
+            checkSession();
         } else if (probeCount > 0) {
             connections.values().forEach(connection -> sendStatus(connection, true));
         }
@@ -153,7 +157,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     }
 
     /** Checks the session, or without one every connection, because a standby connection can have died unnoticed. */
-    void tick() {
+    void checkSession() {
         if (session != null && selected != null) {
             selected.closeIfSilent();
             session.connection().sendFrame(FrameType.HEARTBEAT, EMPTY_PAYLOAD);
@@ -298,7 +302,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         if (owner.getLeaderTerm() != NO_TERM) {
             schedule = session != null ? STANDBY_SCHEDULE : selected != null ? SELECTION_SCHEDULE : SEARCH_SCHEDULE;
         } else if (probeCount > 0 && !isReachable()) {
-            schedule = SELECTION_SCHEDULE;
+            schedule = SEARCH_SCHEDULE;
         }
         for (PeerEndpoint endpoint : endpointsByNodeId.values()) {
             endpoint.setDialSchedule(schedule);

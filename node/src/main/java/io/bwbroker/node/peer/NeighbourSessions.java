@@ -134,11 +134,11 @@ final class NeighbourSessions implements Neighbours {
     private Future<?> scheduleTick() {
         long minDelayMs = TICK_INTERVAL_MS / 2;
         long delayMs = minDelayMs + Math.floorMod(-(System.currentTimeMillis() + minDelayMs), TICK_INTERVAL_MS);
-        return connector.getEventLoop().schedule(this::tick, delayMs, TimeUnit.MILLISECONDS);
+        return connector.getEventLoop().schedule(this::checkSessions, delayMs, TimeUnit.MILLISECONDS);
     }
 
-    private void tick() {
+    private void checkSessions() {
         tickTimer = scheduleTick();
-        domains.values().forEach(NeighbourDomain::tick);
+        domains.values().forEach(NeighbourDomain::checkSession);
     }
 }

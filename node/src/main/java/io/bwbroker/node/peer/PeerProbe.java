@@ -24,12 +24,17 @@ record PeerProbe(GroupConnections group, NeighbourSessions neighbours) implement
     public void probeNeighbours(BitSet probedNeighbours) {
         int index = 0;
         for (NeighbourDomain domain : neighbours.getSortedDomains()) {
-            domain.probe(probedNeighbours.get(index++));
+            domain.setProbing(probedNeighbours.get(index++));
         }
     }
 
     @Override
     public long getRetransmitCount(int memberIndex) {
         return group.getRetransmitCount(memberIndex);
+    }
+
+    @Override
+    public boolean isAckOverdue(int memberIndex, long periodMs) {
+        return group.isAckOverdue(memberIndex, periodMs);
     }
 }

@@ -38,7 +38,7 @@ final class HealthMonitor {
 
     private static final long PROBE_INTERVAL_MS = 2;
     /** Bounds the cost of probes on a network that always loses a little. */
-    private static final long MIN_PROBING_INTERVAL_MS = 5000;
+    private static final long MIN_PROBING_INTERVAL_MS = 1500;
 
     /** A follower counts as better from this many probes on, and sends several times as many during the period. */
     private static final int MIN_FOLLOWER_MESSAGE_COUNT = 100;
@@ -60,7 +60,7 @@ final class HealthMonitor {
     private static final class Follower {
         long lastReportMs;
         /** Whether it is better in what the leader lacks, so that all of its neighbours are worth probing. */
-        boolean promising;
+        boolean isSuccessorCandidate;
         /** Since when every report has been better, or 0. */
         long betterSinceMs;
     }
@@ -124,7 +124,7 @@ final class HealthMonitor {
             for (int index = 0; index < followers.length; index++) {
                 Follower follower = followers[index];
                 if (health.isGood() || nowMs - follower.lastReportMs > REPORT_TIMEOUT_MS) {
-                    follower.promising = false;
+                    follower.isSuccessorCandidate = false;
                     follower.betterSinceMs = 0;
                 }
                 if (!health.isGood()) {
@@ -150,11 +150,11 @@ final class HealthMonitor {
         long nowMs = clock.getElapsedMs();
         follower.lastReportMs = nowMs;
         boolean faster = header.lagMs() < MAX_FOLLOWER_LAG_MS && isFaster(report);
-        follower.promising = header.canSucceedLeader()
+        follower.isSuccessorCandidate = header.canSucceedLeader()
                 && (faster || report.reachableNeighbours().intersects(health.missingNeighbours));
         int gainedNeighbourCount = report.reachableNeighbours().cardinality()
                 - (probe.getNeighbourCount() - health.missingNeighbours.cardinality());
-        if (!follower.promising || gainedNeighbourCount < (faster ? 0 : 1)) {
+        if (!follower.isSuccessorCandidate || gainedNeighbourCount < (faster ? 0 : 1)) {
             follower.betterSinceMs = 0;
             return;
         }
@@ -165,7 +165,7 @@ final class HealthMonitor {
         if (nowMs - follower.betterSinceMs >= periodMs && !transfer.isInProgress()) {
             LOGGER.warn("Handing leadership to member {}: this node has {}, that one {}", senderIndex, health, report);
             follower.betterSinceMs = 0;
-            transfer.begin(senderIndex);
+            transfer.beginTransfer(senderIndex);
         }
     }
 
@@ -189,13 +189,13 @@ final class HealthMonitor {
         }
         double lossRate = (double) lossMeter.getLossCount() / Math.max(1, lossMeter.getMessageCount());
         boolean beginning = lossRate >= MIN_LOSS_RATE && lossMeter.countLossyConnections(2) >= 2;
-        // The window is short, so its rate varies widely while the loss lasts.
-        boolean continuing = health.lossRate > 0 && lossMeter.countLossyConnections(1) >= 2;
+        // The window is short, and often has too few messages to a lazy follower to include a loss.
+        boolean continuing = health.lossRate > 0;
         return beginning || continuing ? lossRate : 0;
     }
 
     private BitSet selectNeighbours(Follower follower) {
-        if (!follower.promising) {
+        if (!follower.isSuccessorCandidate) {
             return health.missingNeighbours;
         }
         BitSet allNeighbours = new BitSet();

@@ -52,7 +52,7 @@ final class LeadershipTransfer {
     }
 
     /** Requires leadership. It replaces the successor of a transfer in progress. */
-    void begin(int targetIndex) {
+    void beginTransfer(int targetIndex) {
         if (!isInProgress()) {
             term = quorum.epoch();
             startMs = clock.readElapsedMs();

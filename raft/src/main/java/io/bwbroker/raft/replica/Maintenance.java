@@ -15,6 +15,7 @@ final class Maintenance {
     private final LostDiskGuard guard;
     private final HealthMonitor healthMonitor;
     private final HealthReporter healthReporter;
+    private final LostLeaderDetector lostLeaderDetector;
     private final LogCompactor compactor;
     private final StoreExporter exporter;
     private final StoreImporter importer;
@@ -28,6 +29,7 @@ final class Maintenance {
             LostDiskGuard guard,
             HealthMonitor healthMonitor,
             HealthReporter healthReporter,
+            LostLeaderDetector lostLeaderDetector,
             LogCompactor compactor,
             StoreExporter exporter,
             StoreImporter importer) {
@@ -36,6 +38,7 @@ final class Maintenance {
         this.guard = guard;
         this.healthMonitor = healthMonitor;
         this.healthReporter = healthReporter;
+        this.lostLeaderDetector = lostLeaderDetector;
         this.compactor = compactor;
         this.exporter = exporter;
         this.importer = importer;
@@ -58,6 +61,7 @@ final class Maintenance {
             return Math.min(deadlineMs - nowMs, MAX_POSTPONEMENT_MS);
         }
         long delayMs = Math.min(healthMonitor.poll(), healthReporter.poll());
+        delayMs = Math.min(delayMs, lostLeaderDetector.poll());
         compactor.poll();
         delayMs = Math.min(delayMs, exporter.poll());
         delayMs = Math.min(delayMs, importer.poll());

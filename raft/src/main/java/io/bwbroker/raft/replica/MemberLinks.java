@@ -27,6 +27,7 @@ final class MemberLinks implements GroupTransport.Listener {
         boolean connected;
         long sentCount;
         long lastSendMs;
+        long lastReceiveMs;
         long silenceDeadlineMs;
         /** The last header received on the current connection. */
         @Nullable
@@ -109,6 +110,11 @@ final class MemberLinks implements GroupTransport.Listener {
         return links[memberIndex].sentCount;
     }
 
+    /** Returns when the member last sent a message or connected, on the scale of {@link ReplicaClock#milliseconds}. */
+    long getLastReceiveMs(int memberIndex) {
+        return links[memberIndex].lastReceiveMs;
+    }
+
     @Nullable
     MessageHeader getLastHeader(int memberIndex) {
         return links[memberIndex].lastHeader;
@@ -178,6 +184,7 @@ final class MemberLinks implements GroupTransport.Listener {
     }
 
     private void resetSilenceDeadline(Link link) {
+        link.lastReceiveMs = clock.milliseconds();
         link.silenceDeadlineMs = clock.milliseconds() + 2 * HEARTBEAT_INTERVAL_MS + responseTimeoutMs;
     }
 

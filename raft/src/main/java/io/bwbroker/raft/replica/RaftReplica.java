@@ -89,8 +89,9 @@ public final class RaftReplica implements Replica {
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
         StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
-        maintenance =
-                new Maintenance(clock, links, guard, healthMonitor, healthReporter, compactor, exporter, importer);
+        LostLeaderDetector lostLeaderDetector = new LostLeaderDetector(environment, options, clock, engine, links);
+        maintenance = new Maintenance(
+                clock, links, guard, healthMonitor, healthReporter, lostLeaderDetector, compactor, exporter, importer);
 
         links.setHandler(new MessageRouter(
                 environment,
@@ -318,7 +319,7 @@ public final class RaftReplica implements Replica {
 
     private void beginTransfer(int targetIndex) {
         if (proposer.isLeading()) {
-            transfer.begin(targetIndex);
+            transfer.beginTransfer(targetIndex);
             clock.limitDelay(clock.readElapsedMs());
         }
     }

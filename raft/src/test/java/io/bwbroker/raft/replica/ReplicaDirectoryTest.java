@@ -43,6 +43,11 @@ class ReplicaDirectoryTest {
         public void probeNeighbours(BitSet neighbours) {}
 
         @Override
+        public boolean isAckOverdue(int memberIndex, long periodMs) {
+            return false;
+        }
+
+        @Override
         public long getRetransmitCount(int memberIndex) {
             return 0;
         }

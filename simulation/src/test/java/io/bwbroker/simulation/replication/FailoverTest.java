@@ -71,8 +71,10 @@ class FailoverTest {
         runSeeds(memberCount, fixture -> {
             int leader = fixture.group.findLeader();
             fixture.group.isolateMember(leader);
-            assertThat(awaitNewLeader(fixture, leader)).isLessThan(650);
-            fixture.scheduler.runFor(500);
+            long electionMs = awaitNewLeader(fixture, leader);
+            assertThat(electionMs).isLessThan(400);
+            // The library counts its 750 ms from the answer to the last fetch, which may be held for 180 ms.
+            fixture.scheduler.runFor(950 - electionMs);
             assertThat(fixture.group.getStatus(leader).role()).isNotEqualTo(Role.LEADER);
             fixture.scheduler.runFor(5000);
             fixture.stopLoad();

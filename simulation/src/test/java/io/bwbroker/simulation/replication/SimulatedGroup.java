@@ -128,7 +128,8 @@ public final class SimulatedGroup<M extends StateMachine> {
         member.probe = new SimulatedProbe(
                 member.cutNeighbours,
                 () -> getStatus(index).role() == Replica.Role.LEADER,
-                peerIndex -> network.getRetransmitCount(index, peerIndex));
+                peerIndex -> network.getRetransmitCount(index, peerIndex),
+                peerIndex -> network.isAckOverdue(index, peerIndex));
         member.stateMachine = stateMachineFactory.apply(process);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 members.size(),

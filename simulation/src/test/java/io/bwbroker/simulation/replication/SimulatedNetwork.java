@@ -55,6 +55,14 @@ final class SimulatedNetwork {
         return retransmitCounts[fromIndex][toIndex];
     }
 
+    /** The kernel of a paused process still acknowledges data. */
+    boolean isAckOverdue(int fromIndex, int toIndex) {
+        Socket socket = endpoints[fromIndex].sockets[toIndex];
+        return blocked[fromIndex][toIndex]
+                || blocked[toIndex][fromIndex]
+                || (socket != null && socket.retransmitTimeNanos > scheduler.getNowNanos());
+    }
+
     GroupTransport attachProcess(SimulatedProcess process) {
         Endpoint endpoint = new Endpoint(process);
         endpoints[process.getIndex()] = endpoint;

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.replication;
 import io.bwbroker.raft.replica.NetworkProbe;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** A member's view of the network. As a follower, it learns of a neighbour only from the probe before the last. */
@@ -12,11 +13,17 @@ public final class SimulatedProbe implements NetworkProbe {
     private final BitSet cutNeighbours;
     private final BooleanSupplier leading;
     private final IntToLongFunction retransmitCounts;
+    private final IntPredicate ackOverdue;
     private BitSet sentProbes = new BitSet();
     private BitSet answeredProbes = new BitSet();
     private long probeCount;
 
-    SimulatedProbe(BitSet cutNeighbours, BooleanSupplier leading, IntToLongFunction retransmitCounts) {
+    SimulatedProbe(
+            BitSet cutNeighbours,
+            BooleanSupplier leading,
+            IntToLongFunction retransmitCounts,
+            IntPredicate ackOverdue) {
+        this.ackOverdue = ackOverdue;
         this.cutNeighbours = cutNeighbours;
         this.leading = leading;
         this.retransmitCounts = retransmitCounts;
@@ -52,5 +59,10 @@ public final class SimulatedProbe implements NetworkProbe {
     @Override
     public long getRetransmitCount(int memberIndex) {
         return retransmitCounts.applyAsLong(memberIndex);
+    }
+
+    @Override
+    public boolean isAckOverdue(int memberIndex, long periodMs) {
+        return ackOverdue.test(memberIndex);
     }
 }
