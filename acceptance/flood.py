@@ -1,5 +1,6 @@
 """Misbehaving clients for a node of a test cluster. Every flood ends at a deadline."""
 
+import json
 import multiprocessing
 import socket
 import ssl
@@ -10,6 +11,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from itertools import chain, count, islice, repeat
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from acceptance.cluster import Node
@@ -25,6 +27,11 @@ Script = Callable[[], Iterator[bytes]]
 
 def get_api_address(node: Node) -> tuple[str, int]:
     return node.host, urlsplit(node.url).port or 443
+
+
+def get_peer_address(node: Node) -> tuple[str, int]:
+    config = json.loads(Path(node.command[-1]).read_text())
+    return node.host, next(member["peer_port"] for member in config["members"] if member["id"] == node.id)
 
 
 def encode_frame(frame_type: int, flags: int, stream_id: int, payload: bytes = b"") -> bytes:

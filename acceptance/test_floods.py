@@ -1,6 +1,5 @@
 """No caller, with or without a token, causes an election or makes another customer's setups fail."""
 
-import json
 import resource
 import socket
 import struct
@@ -21,15 +20,11 @@ from acceptance.flood import (
     generate_repetitions,
     generate_streams,
     get_api_address,
+    get_peer_address,
     run_flood,
 )
 from acceptance.second_customer import run_second_customer
 from acceptance.topologies import PAIR
-
-
-def get_peer_address(node):
-    config = json.loads(Path(node.command[-1]).read_text())
-    return node.host, next(member["peer_port"] for member in config["members"] if member["id"] == node.id)
 
 
 class FloodTest(ClusterTestCase):
