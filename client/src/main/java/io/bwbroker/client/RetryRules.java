@@ -21,6 +21,11 @@ public final class RetryRules {
         return status != 202 && status != 429 && status < 500;
     }
 
+    /** Returns the silence timeout that follows an expired one, so that calls still finish on a slow network or machine. */
+    public static Duration extendSilenceTimeout(Duration expiredTimeout) {
+        return expiredTimeout.compareTo(RESPONSE_TIMEOUT) < 0 ? expiredTimeout.multipliedBy(2) : expiredTimeout;
+    }
+
     /** Returns the silence after which a node is pinged, so that one that is only slow can show that it is alive. */
     public static long computePingDelayNanos(long silenceTimeoutNanos) {
         return silenceTimeoutNanos / 3;

@@ -134,7 +134,6 @@ final class Transport implements AutoCloseable {
     private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler) throws InterruptedException {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + timeout.toNanos();
-        // It doubles after each timeout, so that a call still finishes on a slow network or machine.
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
         Set<NodeConnection> untrustedNodes = new HashSet<>();
         while (true) {
@@ -170,8 +169,8 @@ final class Transport implements AutoCloseable {
                                     .formatted(endpoint.id(), endpoint.caFile(), failure.getMessage()),
                             failure);
                 }
-                if (failure instanceof HttpTimeoutException && silenceTimeout.compareTo(RESPONSE_TIMEOUT) < 0) {
-                    silenceTimeout = silenceTimeout.multipliedBy(2);
+                if (failure instanceof HttpTimeoutException) {
+                    silenceTimeout = RetryRules.extendSilenceTimeout(silenceTimeout);
                 }
                 selectNextNode(index);
                 lastResult = describeFailure(failure);

@@ -9,6 +9,7 @@ import io.bwbroker.client.RetryRules;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,6 +25,9 @@ final class DomainSession {
     /** Below a node's limit on streams. Further calls wait here, where they cost nothing and cannot time out. */
     private static final int MAX_AWAITED_COUNT = 16_000;
 
+    /** An extended silence timeout lasts for this multiple of itself. */
+    private static final int SILENCE_RESET_FACTOR = 4;
+
     final EventLoop eventLoop;
 
     private final List<NodeConnection> connections;
@@ -32,6 +36,8 @@ final class DomainSession {
     private final Deque<OpenCall> unsentCalls = new ArrayDeque<>();
     private @Nullable NodeConnection leader;
     private int awaitedCount;
+    private Duration silenceTimeout;
+    private long lastSilenceNanos = System.nanoTime();
 
     static final class OpenCall {
         final LoadCall call;
@@ -62,6 +68,7 @@ final class DomainSession {
         this.eventLoop = eventLoop;
         this.policy = policy;
         this.observer = observer;
+        silenceTimeout = Duration.ofMillis(policy.silenceTimeoutMs());
         connections = domain.nodeUrls().stream()
                 .map(url -> new NodeConnection(this, url, token, sslContext, template.clone(eventLoop)))
                 .toList();
@@ -82,8 +89,13 @@ final class DomainSession {
         while (awaitedCount < MAX_AWAITED_COUNT && !unsentCalls.isEmpty()) {
             sendCall(unsentCalls.remove());
         }
+        if (nowNanos - lastSilenceNanos > SILENCE_RESET_FACTOR * silenceTimeout.toNanos()) {
+            silenceTimeout = Duration.ofMillis(policy.silenceTimeoutMs());
+        }
         for (NodeConnection connection : connections) {
-            if (connection.runTimers(nowNanos, MILLISECONDS.toNanos(policy.silenceTimeoutMs()))) {
+            if (connection.runTimers(nowNanos, silenceTimeout.toNanos())) {
+                lastSilenceNanos = nowNanos;
+                silenceTimeout = RetryRules.extendSilenceTimeout(silenceTimeout);
                 // Followers may have forwarded their calls to a silent leader.
                 for (NodeConnection affected : connection == leader ? connections : List.of(connection)) {
                     affected.listExchanges().forEach(this::handleMissingResponse);
@@ -211,7 +223,7 @@ final class DomainSession {
             timeoutMs = RESPONSE_TIMEOUT_MS;
         } else {
             // A follower may forward the call to a silent leader. The timeout grows, so that resends do not pile up.
-            timeoutMs = Math.max(policy.silenceTimeoutMs(), (int) Math.min(openCall.getAgeMs(), RESPONSE_TIMEOUT_MS));
+            timeoutMs = (int) Math.max(silenceTimeout.toMillis(), Math.min(openCall.getAgeMs(), RESPONSE_TIMEOUT_MS));
         }
         long nowNanos = System.nanoTime();
         openCall.awaitedExchangeCount++;
