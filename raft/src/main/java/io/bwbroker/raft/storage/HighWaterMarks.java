@@ -5,6 +5,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,17 @@ final class HighWaterMarks {
     static final int MAX_SEQUENCE_COUNT = 10_000;
 
     private static final byte[] NO_KEY = {};
+    /** Shared instances, which keep their hash codes and compare by identity. */
+    private static final ByteString[] TABLE_PREFIXES = IntStream.range(0, 256)
+            .mapToObj(prefix -> ByteString.copyFrom(new byte[] {(byte) prefix}))
+            .toArray(ByteString[]::new);
 
     private final Map<ByteString, byte[]> marksByPrefix = new HashMap<>();
 
     /** Returns the prefix of the sequence of {@code key}, or that of its table if it is in none. */
     static ByteString getPrefix(byte[] key) {
-        return ByteString.copyFrom(key, 0, Math.max(1, StoreKeys.getSequencePrefixLength(key)));
+        int length = StoreKeys.getSequencePrefixLength(key);
+        return length <= 1 ? TABLE_PREFIXES[Byte.toUnsignedInt(key[0])] : ByteString.copyFrom(key, 0, length);
     }
 
     static boolean isInSequence(byte[] key) {
