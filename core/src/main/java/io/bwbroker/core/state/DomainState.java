@@ -3,6 +3,8 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DomainConfig;
@@ -134,33 +136,26 @@ public final class DomainState {
     public static byte[] serializeEntry(LogRecord.Builder record) {
         return LogEntry.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
-                .addRecords(record)
+                .addRecords(record.build().toByteString())
                 .build()
                 .toByteArray();
     }
 
     /** Applies a durable entry that this node did not append as the current leader. */
     public void applyDurableEntry(byte[] serializedEntry) {
-        LogEntry entry;
-        try {
-            CodedInputStream input = CodedInputStream.newInstance(serializedEntry);
-            input.setRecursionLimit(MAX_ENTRY_NESTING);
-            entry = LogEntry.parser().parseFrom(input);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a durable log entry is malformed", e);
-        }
+        LogEntry entry = parseMessage(LogEntry.parser(), CodedInputStream.newInstance(serializedEntry));
         checkFormatVersion("a log entry", entry.getFormatVersion());
         Transaction durableTransaction = new Transaction.Direct(store, entry.getTimeMs());
-        for (LogRecord record : entry.getRecordsList()) {
-            applyRecord(record, durableTransaction);
+        for (ByteString record : entry.getRecordsList()) {
+            applyRecord(parseMessage(LogRecord.parser(), record.newCodedInput()), record, durableTransaction);
         }
         if (entry.getRecordsCount() > 0) {
             writeHeader(durableTransaction);
         }
     }
 
-    void applyRecord(LogRecord record, Transaction transaction) {
-        applier.applyRecord(record, transaction);
+    void applyRecord(LogRecord record, ByteString serializedRecord, Transaction transaction) {
+        applier.applyRecord(record, new EncodedMessage(LogRecord.getDefaultInstance(), serializedRecord), transaction);
     }
 
     public String getDomainId() {
@@ -194,6 +189,15 @@ public final class DomainState {
     private void activateConfig(ActiveConfig newConfig) {
         config = newConfig;
         loads.links.setCapacities(newConfig.getMessage());
+    }
+
+    private static <T> T parseMessage(Parser<T> parser, CodedInputStream input) {
+        try {
+            input.setRecursionLimit(MAX_ENTRY_NESTING);
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a durable log entry is malformed", e);
+        }
     }
 
     private static void checkFormatVersion(String source, int formatVersion) {

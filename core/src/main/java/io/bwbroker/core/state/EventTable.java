@@ -1,11 +1,12 @@
 package io.bwbroker.core.state;
 
+import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.EventCursor;
 import io.bwbroker.proto.Reservation;
@@ -40,10 +41,15 @@ public final class EventTable {
     }
 
     void addAllocationEvent(
-            Event.Type type, Allocation allocation, StateHeader.Builder header, Transaction transaction) {
+            Event.Type type, MessageLite allocation, StateHeader.Builder header, Transaction transaction) {
         if (transaction.getTimeMs() != 0) {
-            header.setDomainEventSeq(
-                    append("", Event.newBuilder().setType(type).setAllocation(allocation), header, transaction));
+            Event event = createEvent("", type, header, transaction).build();
+            header.setDomainEventSeq(event.getSeq());
+            append(
+                    "",
+                    event.getSeq(),
+                    EncodedMessage.encode(event).withField(Event.ALLOCATION_FIELD_NUMBER, allocation),
+                    transaction);
         }
     }
 
@@ -54,11 +60,11 @@ public final class EventTable {
         if (transaction.getTimeMs() != 0 && type != Event.Type.TYPE_UNSPECIFIED) {
             String customer = reservation.getCustomer();
             long previousSeq = getLastSeq(customer, header);
-            long seq = append(
-                    customer,
-                    Event.newBuilder().setType(type).setRequestId(reservation.getRequestId()),
-                    header,
-                    transaction);
+            Event event = createEvent(customer, type, header, transaction)
+                    .setRequestId(reservation.getRequestId())
+                    .build();
+            long seq = event.getSeq();
+            append(customer, seq, event, transaction);
             lastSeqsByCustomer.put(customer, seq);
             transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
             transaction.put(
@@ -67,14 +73,17 @@ public final class EventTable {
         }
     }
 
-    private long append(String feed, Event.Builder event, StateHeader.Builder header, Transaction transaction) {
-        long seq = Math.max(getLastSeq(feed, header), header.getEventSeqFloor()) + 1;
-        transaction.append(
-                StoreKeys.createEventKey(feed, seq),
-                event.setSeq(seq).setTimeMs(transaction.getTimeMs()).build(),
-                /* visible= */ false);
+    private Event.Builder createEvent(
+            String feed, Event.Type type, StateHeader.Builder header, Transaction transaction) {
+        return Event.newBuilder()
+                .setSeq(Math.max(getLastSeq(feed, header), header.getEventSeqFloor()) + 1)
+                .setType(type)
+                .setTimeMs(transaction.getTimeMs());
+    }
+
+    private void append(String feed, long seq, MessageLite event, Transaction transaction) {
+        transaction.append(StoreKeys.createEventKey(feed, seq), event, /* visible= */ false);
         listener.accept(feed);
-        return seq;
     }
 
     private static Event.Type getType(Reservation reservation) {

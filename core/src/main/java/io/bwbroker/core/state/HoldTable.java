@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Collections2;
 import io.bwbroker.proto.Hold;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,13 +26,13 @@ public final class HoldTable {
 
     private static final Usage NO_USAGE = new Usage();
 
-    private final Map<Long, Hold> holdsBySeq = new LinkedHashMap<>();
+    private final Map<Long, LoggedHold> holdsBySeq = new LinkedHashMap<>();
     private final Map<String, Usage> usageByNeighbour = new HashMap<>();
     /** The domain itself counts as the neighbour of the holds that it originates. */
     private int holdingNeighbourCount;
 
     public Collection<Hold> getHolds() {
-        return Collections.unmodifiableCollection(holdsBySeq.values());
+        return Collections.unmodifiableCollection(Collections2.transform(holdsBySeq.values(), LoggedHold::hold));
     }
 
     public Usage getUsage(String upstreamDomain) {
@@ -43,18 +44,18 @@ public final class HoldTable {
         return getUsage(upstreamDomain).holdCount > holdsBySeq.size() / (holdingNeighbourCount + 1);
     }
 
-    void add(Hold hold) {
-        holdsBySeq.put(hold.getDecision().getSeq(), hold);
-        addUsage(hold, 1);
+    void add(LoggedHold logged) {
+        holdsBySeq.put(logged.getSeq(), logged);
+        addUsage(logged.hold(), 1);
     }
 
-    void remove(Hold hold) {
-        holdsBySeq.remove(hold.getDecision().getSeq());
-        addUsage(hold, -1);
+    void remove(LoggedHold logged) {
+        holdsBySeq.remove(logged.getSeq());
+        addUsage(logged.hold(), -1);
     }
 
-    Hold get(long seq) {
-        Hold hold = holdsBySeq.get(seq);
+    LoggedHold get(long seq) {
+        LoggedHold hold = holdsBySeq.get(seq);
         if (hold == null) {
             throw new IllegalStateException("no hold with seq=" + seq);
         }

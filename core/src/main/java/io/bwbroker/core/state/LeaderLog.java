@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Group;
@@ -57,9 +58,10 @@ public final class LeaderLog {
     public PendingEntry append(LogRecord.Builder builder) {
         LogRecord record = builder.build();
         PendingEntry entry = getOpenEntry();
-        entry.addRecord(record);
-        backlogBytes += record.getSerializedSize();
-        state.applyRecord(record, entry);
+        ByteString serializedRecord = record.toByteString();
+        entry.addRecord(serializedRecord);
+        backlogBytes += serializedRecord.size();
+        state.applyRecord(record, serializedRecord, entry);
         return entry;
     }
 
@@ -160,6 +162,6 @@ public final class LeaderLog {
     @SuppressWarnings("unchecked")
     public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
         MessageLite row = pendingRows.get(key);
-        return row != null ? (T) row : store.get(key, parser);
+        return row != null ? (T) EncodedMessage.decode(row) : store.get(key, parser);
     }
 }

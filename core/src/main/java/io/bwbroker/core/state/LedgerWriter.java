@@ -3,11 +3,10 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.CommitRecord;
-import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.ReleaseRecord;
@@ -16,34 +15,32 @@ import io.bwbroker.proto.StateHeader;
 
 /** Appends the permanent rows of a domain, and counts them in {@code header}. */
 record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
-    void appendDecision(Decision decision, Transaction transaction) {
-        header.setDecisionCount(checkNextSeq("decision", decision.getSeq(), header.getDecisionCount()));
-        appendRow(Table.DECISION.createKey(decision.getSeq()), decision, transaction);
+    void appendDecision(long seq, MessageLite decision, Transaction transaction) {
+        header.setDecisionCount(checkNextSeq("decision", seq, header.getDecisionCount()));
+        appendRow(Table.DECISION.createKey(seq), decision, transaction);
     }
 
-    void appendAllocation(Hold hold, Transaction transaction) {
-        Allocation allocation = hold.getAllocation();
+    void appendAllocation(Hold hold, MessageLite allocation, Transaction transaction) {
         appendRow(
                 StoreKeys.createAllocationKey(
-                        allocation.getEndS(), hold.getDecision().getSeq()),
+                        hold.getAllocation().getEndS(), hold.getDecision().getSeq()),
                 allocation,
                 transaction);
     }
 
-    void appendCharge(Hold hold, CommitRecord commit, Transaction transaction) {
+    void appendCharge(LoggedHold logged, CommitRecord commit, EncodedMessage encodedCommit, Transaction transaction) {
+        Hold hold = logged.hold();
         long seq = header.getChargeCount() + 1;
         header.setChargeCount(seq);
         appendRow(
                 Table.CHARGE.createKey(seq),
                 Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
                 transaction);
-        Segment segment = Segment.newBuilder()
-                .setHold(hold.hasContext() ? removeBorrowing(hold) : hold)
-                .addAllDownstreamOffers(commit.getDownstreamOffersList())
-                .addAllCommitReceipts(commit.getReceiptsList())
-                .build();
+        EncodedMessage segment = encodedCommit
+                .selectFields(LedgerWriter::isSegmentField, Segment.getDefaultInstance())
+                .withField(Segment.HOLD_FIELD_NUMBER, hold.hasContext() ? removeBorrowing(hold) : logged.encoded());
         appendSegment(hold.getAttempt(), segment, transaction);
-        witnesses.addCommit(segment, transaction);
+        witnesses.addCommit(hold, segment, transaction);
     }
 
     void appendCredit(ReleaseRecord release, Transaction transaction) {
@@ -53,7 +50,7 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
         appendRow(Table.CREDIT.createKey(credit.getSeq()), credit, transaction);
     }
 
-    void appendSegment(ByteString attempt, Segment segment, Transaction transaction) {
+    void appendSegment(ByteString attempt, MessageLite segment, Transaction transaction) {
         transaction.append(Table.SEGMENT.createKey(attempt), segment, /* visible= */ true);
     }
 
@@ -62,6 +59,12 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
             throw new IllegalStateException(kind + " seq=" + seq + " does not follow count=" + count);
         }
         return seq;
+    }
+
+    /** These fields of a {@code CommitRecord} have the same numbers and types in a {@code Segment}. */
+    private static boolean isSegmentField(int fieldNumber) {
+        return fieldNumber == CommitRecord.DOWNSTREAM_OFFERS_FIELD_NUMBER
+                || fieldNumber == CommitRecord.RECEIPTS_FIELD_NUMBER;
     }
 
     /** A segment is kept forever, and these fields matter only until the commit. */

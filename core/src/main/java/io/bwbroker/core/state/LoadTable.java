@@ -8,6 +8,7 @@ import io.bwbroker.proto.Hold;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What occupies the links: the holds, the calendars with their overlaps, and the live counts, which change together. */
 final class LoadTable {
@@ -30,10 +31,15 @@ final class LoadTable {
         }
     }
 
-    private record Reversal(LoadTable table, Hold hold, Transition transition) implements Runnable {
+    /** {@code hold} is null unless the transition changes the hold table. */
+    private record Reversal(
+            LoadTable table,
+            Allocation allocation,
+            @Nullable LoggedHold hold,
+            Transition transition) implements Runnable {
         @Override
         public void run() {
-            table.changeTables(hold, transition, -1);
+            table.changeTables(allocation, hold, transition, -1);
         }
     }
 
@@ -67,27 +73,34 @@ final class LoadTable {
     void load(long horizonS) {
         overlaps.load(store);
         loadCalendars(horizonS);
-        scanStoredHolds(holds::add);
+        scanStoredHolds(hold -> holds.add(new LoggedHold(hold)));
     }
 
-    void placeHold(Hold hold, Transaction transaction) {
+    void placeHold(LoggedHold logged, Transaction transaction) {
+        Hold hold = logged.hold();
         overlaps.onHoldPlaced(hold, transaction);
         links.checkRoom(hold.getAllocation());
-        applyTransition(hold, Transition.ADD, transaction);
-        transaction.insert(Table.HOLD.createKey(hold.getDecision().getSeq()), hold);
+        applyTransition(hold.getAllocation(), logged, Transition.ADD, transaction);
+        transaction.insert(Table.HOLD.createKey(logged.getSeq()), logged.encoded());
     }
 
-    Hold resolveHold(long seq, Transition transition, Transaction transaction) {
-        Hold hold = holds.get(seq);
-        applyTransition(hold, transition, transaction);
+    LoggedHold resolveHold(long seq, Transition transition, Transaction transaction) {
+        LoggedHold logged = holds.get(seq);
+        applyTransition(logged.hold().getAllocation(), logged, transition, transaction);
         transaction.delete(Table.HOLD.createKey(seq));
-        overlaps.onHoldResolved(hold, transaction);
-        return hold;
+        overlaps.onHoldResolved(logged.hold(), transaction);
+        return logged;
     }
 
-    void applyTransition(Hold hold, Transition transition, Transaction transaction) {
-        changeTables(hold, transition, 1);
-        transaction.onRollback(new Reversal(this, hold, transition));
+    /** Makes {@code ADOPT} or {@code RELEASE}, which involve no hold. */
+    void changeAllocation(Allocation allocation, Transition transition, Transaction transaction) {
+        applyTransition(allocation, null, transition, transaction);
+    }
+
+    private void applyTransition(
+            Allocation allocation, @Nullable LoggedHold hold, Transition transition, Transaction transaction) {
+        changeTables(allocation, hold, transition, 1);
+        transaction.onRollback(new Reversal(this, allocation, hold, transition));
     }
 
     /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
@@ -116,8 +129,8 @@ final class LoadTable {
         scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
         overlaps.subtractLoads();
         pendingActions.get().forEach(action -> {
-            if (action instanceof Reversal(var _, Hold hold, Transition transition)) {
-                addLoad(hold.getAllocation(), transition.totalSign, transition.committedSign);
+            if (action instanceof Reversal(var _, Allocation allocation, var _, Transition transition)) {
+                addLoad(allocation, transition.totalSign, transition.committedSign);
             }
         });
     }
@@ -130,13 +143,13 @@ final class LoadTable {
     }
 
     /** {@code direction} is 1 to make the transition and -1 to revert it. */
-    private void changeTables(Hold hold, Transition transition, int direction) {
-        if (transition.holdSign == direction) {
+    private void changeTables(Allocation allocation, @Nullable LoggedHold hold, Transition transition, int direction) {
+        if (hold != null && transition.holdSign == direction) {
             holds.add(hold);
-        } else if (transition.holdSign == -direction) {
+        } else if (hold != null) {
             holds.remove(hold);
         }
-        addLoad(hold.getAllocation(), direction * transition.totalSign, direction * transition.committedSign);
+        addLoad(allocation, direction * transition.totalSign, direction * transition.committedSign);
     }
 
     private void addLoad(Allocation allocation, int totalSign, int committedSign) {

@@ -1,13 +1,9 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.LogEntry;
-import io.bwbroker.proto.LogRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +27,7 @@ public final class PendingEntry implements Transaction {
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> durableActions = new ArrayList<>();
     /** Serialized on arrival, while their objects are in the processor's cache. */
-    private final List<byte[]> records = new ArrayList<>();
+    private final List<ByteString> records = new ArrayList<>();
 
     private int sizeBytes;
     private boolean awaited;
@@ -105,9 +101,9 @@ public final class PendingEntry implements Transaction {
         durableActions.add(action);
     }
 
-    void addRecord(LogRecord record) {
-        records.add(record.toByteArray());
-        sizeBytes += record.getSerializedSize();
+    void addRecord(ByteString record) {
+        records.add(record);
+        sizeBytes += record.size();
     }
 
     int getSizeBytes() {
@@ -120,24 +116,12 @@ public final class PendingEntry implements Transaction {
 
     /** Returns the serialized {@link LogEntry}. */
     byte[] serialize() {
-        int entryBytes =
-                CodedOutputStream.computeUInt32Size(LogEntry.FORMAT_VERSION_FIELD_NUMBER, DomainState.FORMAT_VERSION)
-                        + CodedOutputStream.computeInt64Size(LogEntry.TIME_MS_FIELD_NUMBER, timeMs);
-        for (byte[] record : records) {
-            entryBytes += CodedOutputStream.computeByteArraySize(LogEntry.RECORDS_FIELD_NUMBER, record);
-        }
-        byte[] entry = new byte[entryBytes];
-        CodedOutputStream output = CodedOutputStream.newInstance(entry);
-        try {
-            output.writeUInt32(LogEntry.FORMAT_VERSION_FIELD_NUMBER, DomainState.FORMAT_VERSION);
-            for (byte[] record : records) {
-                output.writeByteArray(LogEntry.RECORDS_FIELD_NUMBER, record);
-            }
-            output.writeInt64(LogEntry.TIME_MS_FIELD_NUMBER, timeMs);
-        } catch (IOException e) {
-            throw new UncheckedIOException("the entry does not fit entryBytes=" + entryBytes, e);
-        }
-        return entry;
+        return LogEntry.newBuilder()
+                .setFormatVersion(DomainState.FORMAT_VERSION)
+                .addAllRecords(records)
+                .setTimeMs(timeMs)
+                .build()
+                .toByteArray();
     }
 
     void writeToStore(KeyValueStore store) {

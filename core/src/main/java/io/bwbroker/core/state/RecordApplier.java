@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
@@ -27,14 +28,23 @@ record RecordApplier(
         OpenReservations openReservations,
         EventTable events) {
     /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
-    void applyRecord(LogRecord record, Transaction transaction) {
+    void applyRecord(LogRecord record, EncodedMessage encoded, Transaction transaction) {
         if (header.hasRecovery() && header.getRecovery().getSuspended()) {
             header.setEventSeqFloor(
                     Math.max(header.getEventSeqFloor(), transaction.getTimeMs() * EventTable.SEQS_PER_MS));
         }
         switch (record.getRecordCase()) {
-            case HOLD -> applyHold(record.getHold(), transaction);
-            case COMMIT -> applyCommit(record.getCommit(), transaction);
+            case HOLD ->
+                applyHold(
+                        new LoggedHold(
+                                record.getHold(),
+                                encoded.getField(LogRecord.HOLD_FIELD_NUMBER, Hold.getDefaultInstance())),
+                        transaction);
+            case COMMIT ->
+                applyCommit(
+                        record.getCommit(),
+                        encoded.getField(LogRecord.COMMIT_FIELD_NUMBER, CommitRecord.getDefaultInstance()),
+                        transaction);
             case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
@@ -82,16 +92,17 @@ record RecordApplier(
         }
     }
 
-    private void applyHold(Hold hold, Transaction transaction) {
+    private void applyHold(LoggedHold hold, Transaction transaction) {
         loads.placeHold(hold, transaction);
-        ledger.appendDecision(hold.getDecision(), transaction);
+        ledger.appendDecision(hold.getSeq(), hold.getEncodedDecision(), transaction);
     }
 
-    private void applyCommit(CommitRecord commit, Transaction transaction) {
-        Hold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
-        ledger.appendAllocation(hold, transaction);
-        ledger.appendCharge(hold, commit, transaction);
-        events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
+    private void applyCommit(CommitRecord commit, EncodedMessage encodedCommit, Transaction transaction) {
+        LoggedHold logged = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
+        EncodedMessage allocation = logged.getEncodedAllocation();
+        ledger.appendAllocation(logged.hold(), allocation, transaction);
+        ledger.appendCharge(logged, commit, encodedCommit, transaction);
+        events.addAllocationEvent(Event.Type.ALLOCATED, allocation, header, transaction);
     }
 
     /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
@@ -99,16 +110,17 @@ record RecordApplier(
         header.setRecoveredCount(header.getRecoveredCount() + 1);
         if (adoption.hasHold()) {
             Hold hold = adoption.getHold();
+            LoggedHold logged = new LoggedHold(hold);
             if (adoption.getReplacesHold()) {
-                loads.resolveHold(hold.getDecision().getSeq(), Transition.ABORT, transaction);
+                loads.resolveHold(logged.getSeq(), Transition.ABORT, transaction);
             } else {
-                ledger.appendDecision(hold.getDecision(), transaction);
+                ledger.appendDecision(logged.getSeq(), hold.getDecision(), transaction);
             }
-            loads.applyTransition(hold, Transition.ADOPT, transaction);
+            loads.changeAllocation(hold.getAllocation(), Transition.ADOPT, transaction);
             if (!adoption.hasRelease()) {
-                ledger.appendAllocation(hold, transaction);
+                ledger.appendAllocation(hold, hold.getAllocation(), transaction);
             }
-            ledger.appendCharge(hold, adoption.getCommit(), transaction);
+            ledger.appendCharge(logged, adoption.getCommit(), EncodedMessage.encode(adoption.getCommit()), transaction);
             events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
         }
         if (adoption.hasRelease()) {
@@ -134,7 +146,7 @@ record RecordApplier(
             loads.resolveHold(record.getAbortedHoldSeq(), Transition.ABORT, transaction);
         }
         if (record.hasDecision()) {
-            ledger.appendDecision(record.getDecision(), transaction);
+            ledger.appendDecision(record.getDecision().getSeq(), record.getDecision(), transaction);
         }
         if (record.hasRefusal()) {
             ledger.appendSegment(
@@ -164,7 +176,7 @@ record RecordApplier(
     }
 
     private void freeAllocation(Hold hold, Transaction transaction) {
-        loads.applyTransition(hold, Transition.RELEASE, transaction);
+        loads.changeAllocation(hold.getAllocation(), Transition.RELEASE, transaction);
         loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), transaction);
         events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         transaction.delete(StoreKeys.createAllocationKey(

@@ -1,6 +1,8 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Hold;
@@ -23,19 +25,28 @@ public final class WitnessTable {
     private static final int RING_SIZE = 4;
     public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
 
+    /** {@code segment} may be encoded. */
+    private record Entry(long holdSeq, MessageLite segment) {
+        static final Entry EMPTY = new Entry(Segment.getDefaultInstance());
+
+        Entry(Segment segment) {
+            this(segment.getHold().getDecision().getSeq(), segment);
+        }
+    }
+
     /** The segments of one neighbour and kind, by their serial modulo the size. */
     private static final class Ring {
         final String neighbourId;
         final Kind kind;
         final ByteString[] keys = new ByteString[RING_SIZE];
-        final Segment[] segments = new Segment[RING_SIZE];
+        final Entry[] entries = new Entry[RING_SIZE];
         long lastSerial;
         long writtenSerial;
 
         Ring(String neighbourId, int kindNumber) {
             this.neighbourId = neighbourId;
             this.kind = Kind.forNumber(kindNumber);
-            Arrays.fill(segments, Segment.getDefaultInstance());
+            Arrays.fill(entries, Entry.EMPTY);
             Arrays.setAll(
                     keys,
                     index -> Table.WITNESS.createKey(ByteString.copyFromUtf8(neighbourId + '\0' + kindNumber + index)));
@@ -43,24 +54,25 @@ public final class WitnessTable {
 
         void writeRows(Transaction transaction) {
             for (long serial = Math.max(writtenSerial, lastSerial - RING_SIZE) + 1; serial <= lastSerial; serial++) {
+                Witness witness = Witness.newBuilder()
+                        .setNeighbour(neighbourId)
+                        .setKind(kind)
+                        .setSerial(serial)
+                        .build();
                 transaction.put(
                         keys[getIndex(serial)],
-                        Witness.newBuilder()
-                                .setNeighbour(neighbourId)
-                                .setKind(kind)
-                                .setSerial(serial)
-                                .setSegment(segments[getIndex(serial)])
-                                .build());
+                        EncodedMessage.encode(witness)
+                                .withField(Witness.SEGMENT_FIELD_NUMBER, entries[getIndex(serial)].segment));
             }
             writtenSerial = lastSerial;
         }
     }
 
     /** A rollback reverts every record that is not durable, so it leaves nothing to write. */
-    private record Reversal(WitnessTable table, Ring ring, Segment replaced) implements Runnable {
+    private record Reversal(WitnessTable table, Ring ring, Entry replaced) implements Runnable {
         @Override
         public void run() {
-            ring.segments[getIndex(ring.lastSerial--)] = replaced;
+            ring.entries[getIndex(ring.lastSerial--)] = replaced;
             ring.writtenSerial = ring.lastSerial;
             table.changedRings.clear();
         }
@@ -71,7 +83,8 @@ public final class WitnessTable {
 
     public List<Segment> listSegments(String neighbourId) {
         return ringsByNeighbour.getOrDefault(neighbourId, List.of()).stream()
-                .flatMap(ring -> Arrays.stream(ring.segments))
+                .flatMap(ring -> Arrays.stream(ring.entries))
+                .map(entry -> (Segment) EncodedMessage.decode(entry.segment))
                 .filter(Segment::hasHold)
                 .toList();
     }
@@ -79,7 +92,7 @@ public final class WitnessTable {
     void load(KeyValueView store) {
         store.scan(Table.WITNESS.getFirstKey(), Table.WITNESS.getEndKey(), Witness.parser(), witness -> {
             Ring ring = getRing(witness.getNeighbour(), witness.getKind());
-            ring.segments[getIndex(witness.getSerial())] = witness.getSegment();
+            ring.entries[getIndex(witness.getSerial())] = new Entry(witness.getSegment());
             ring.lastSerial = Math.max(ring.lastSerial, witness.getSerial());
             ring.writtenSerial = ring.lastSerial;
             return true;
@@ -94,29 +107,29 @@ public final class WitnessTable {
         changedRings.clear();
     }
 
-    void addCommit(Segment segment, Transaction transaction) {
-        Hold hold = segment.getHold();
-        addCommit(hold.getUpstreamDomain(), Kind.INBOUND, segment, transaction);
-        addCommit(hold.getDownstreamDomain(), Kind.OUTBOUND, segment, transaction);
+    void addCommit(Hold hold, MessageLite segment, Transaction transaction) {
+        Entry entry = new Entry(hold.getDecision().getSeq(), segment);
+        addCommit(hold.getUpstreamDomain(), Kind.INBOUND, entry, transaction);
+        addCommit(hold.getDownstreamDomain(), Kind.OUTBOUND, entry, transaction);
     }
 
     void addRelease(Segment segment, Transaction transaction) {
-        put(segment.getHold().getUpstreamDomain(), Kind.RELEASED, segment, transaction);
+        put(segment.getHold().getUpstreamDomain(), Kind.RELEASED, new Entry(segment), transaction);
     }
 
     void addCredit(Segment segment, Transaction transaction) {
-        put(segment.getHold().getDownstreamDomain(), Kind.CREDITED, segment, transaction);
+        put(segment.getHold().getDownstreamDomain(), Kind.CREDITED, new Entry(segment), transaction);
     }
 
-    private void addCommit(String neighbourId, Kind kind, Segment segment, Transaction transaction) {
+    private void addCommit(String neighbourId, Kind kind, Entry entry, Transaction transaction) {
         if (!neighbourId.isEmpty()) {
             Ring ring = getRing(neighbourId, kind);
-            boolean overtaken = getHoldSeq(ring.segments[getIndex(ring.lastSerial)]) > getHoldSeq(segment);
-            put(neighbourId, overtaken ? Kind.OVERTAKEN : kind, segment, transaction);
+            boolean overtaken = ring.entries[getIndex(ring.lastSerial)].holdSeq > entry.holdSeq;
+            put(neighbourId, overtaken ? Kind.OVERTAKEN : kind, entry, transaction);
         }
     }
 
-    private void put(String neighbourId, Kind kind, Segment segment, Transaction transaction) {
+    private void put(String neighbourId, Kind kind, Entry entry, Transaction transaction) {
         if (neighbourId.isEmpty()) {
             return;
         }
@@ -125,8 +138,8 @@ public final class WitnessTable {
             changedRings.add(ring);
         }
         int index = getIndex(++ring.lastSerial);
-        transaction.onRollback(new Reversal(this, ring, ring.segments[index]));
-        ring.segments[index] = segment;
+        transaction.onRollback(new Reversal(this, ring, ring.entries[index]));
+        ring.entries[index] = entry;
     }
 
     private Ring getRing(String neighbourId, Kind kind) {
@@ -143,9 +156,5 @@ public final class WitnessTable {
 
     private static int getIndex(long serial) {
         return (int) (serial % RING_SIZE);
-    }
-
-    private static long getHoldSeq(Segment segment) {
-        return segment.getHold().getDecision().getSeq();
     }
 }

@@ -24,10 +24,10 @@ class HoldTableTest {
         assertThat(table.exceedsEqualShare("light")).isTrue();
     }
 
-    private static Hold createHold(long seq, String upstreamDomain) {
-        return Hold.newBuilder()
+    private static LoggedHold createHold(long seq, String upstreamDomain) {
+        return new LoggedHold(Hold.newBuilder()
                 .setDecision(Decision.newBuilder().setSeq(seq))
                 .setUpstreamDomain(upstreamDomain)
-                .build();
+                .build());
     }
 }

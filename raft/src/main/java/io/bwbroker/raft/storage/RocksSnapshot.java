@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.store.EncodedMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -61,7 +62,11 @@ final class RocksSnapshot implements StoreSnapshot {
     static <T extends MessageLite> @Nullable T parseChange(
             Database database, WriteBuffer.Change change, Parser<T> parser) {
         byte[] value = change.serializedValue();
-        return value == null ? (T) change.message() : parseValue(database, value, parser);
+        MessageLite message = change.message();
+        if (message != null) {
+            return (T) EncodedMessage.decode(message);
+        }
+        return value == null ? null : parseValue(database, value, parser);
     }
 
     static <T extends MessageLite> T parseValue(Database database, byte[] value, Parser<T> parser) {

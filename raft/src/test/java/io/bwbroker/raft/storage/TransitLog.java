@@ -44,16 +44,19 @@ final class TransitLog {
     byte[] createEntry(int setupCount, List<ByteString> attempts) {
         LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(DomainState.FORMAT_VERSION);
         while (commitCount < holdCount) {
-            entry.addRecordsBuilder()
+            entry.addRecords(LogRecord.newBuilder()
                     .setCommit(CommitRecord.newBuilder()
                             .setHoldSeq(++commitCount)
                             .setTimeMs(START_S * 1000 + commitCount / 3)
                             .addAllDownstreamOffers(List.of(createOffer(), createOffer()))
-                            .addAllReceipts(List.of(createReceipt(130), createReceipt(45), createReceipt(45))));
+                            .addAllReceipts(List.of(createReceipt(130), createReceipt(45), createReceipt(45))))
+                    .build()
+                    .toByteString());
         }
         for (int index = 0; index < setupCount; index++) {
-            attempts.add(
-                    entry.addRecordsBuilder().setHold(createHold()).getHold().getAttempt());
+            Hold hold = createHold();
+            attempts.add(hold.getAttempt());
+            entry.addRecords(LogRecord.newBuilder().setHold(hold).build().toByteString());
         }
         return entry.build().toByteArray();
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
@@ -62,15 +63,16 @@ final class ObservedStore implements KeyValueStore {
 
     @Override
     public void insert(ByteString key, MessageLite value) {
-        recordWrite(key, value);
+        recordWrite(key, EncodedMessage.decode(value));
         delegate.insert(key, value);
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
         // Only the leader rewrites the unchanged header for a read barrier.
-        if (!value.equals(delegate.get(key, value.getParserForType()))) {
-            recordWrite(key, value);
+        MessageLite decoded = EncodedMessage.decode(value);
+        if (!decoded.equals(delegate.get(key, value.getParserForType()))) {
+            recordWrite(key, decoded);
         }
         delegate.put(key, value);
     }
