@@ -158,8 +158,10 @@ record Relations(DomainState state, LeaderLog log) {
             old.getExtensionsList().forEach(extension -> incompatibleIds.add(extension.getRequestId()));
         }
         // One that another member of the group replaces does follow.
-        incompatibleIds.removeIf(requestId ->
-                find(old, requestId) instanceof Reservation related && state.findUndecidedReplacement(related) != null);
+        incompatibleIds.removeIf(requestId -> {
+            Reservation related = find(old, requestId);
+            return related != null && state.findUndecidedReplacement(related) != null;
+        });
         return result.addAllLeftBehind(incompatibleIds).build();
     }
 
