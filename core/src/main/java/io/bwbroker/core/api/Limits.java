@@ -1,6 +1,6 @@
 package io.bwbroker.core.api;
 
-/** Bounds on input. Within them, no sum of loads or prices overflows a {@code long}. */
+/** Bounds on input and time. Within them, no sum of loads or prices overflows a {@code long}. */
 public final class Limits {
     public static final long MAX_MBPS = 1_000_000_000_000L;
     public static final long MAX_DURATION_S = 10L * 366 * 86_400;
@@ -10,6 +10,9 @@ public final class Limits {
     public static final long MAX_PRICE_MICROS = 100_000_000_000_000_000L;
     public static final int MAX_PATH_DOMAINS = 64;
     public static final int MAX_GROUP_SIZE = 256;
+
+    /** A request is refused after this time without progress, and a hold counts as stalled at this age. */
+    public static final long DEADLINE_MS = 4000;
 
     /** The rule that a refusal names if the cause lies in the other members of a group. */
     public static final String GROUP_RULE = "group";

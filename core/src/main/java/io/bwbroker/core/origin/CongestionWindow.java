@@ -33,8 +33,12 @@ final class CongestionWindow {
     private long targetMs = TARGET_DELAY_MS;
 
     CongestionWindow(int maxSize) {
+        this(maxSize, maxSize);
+    }
+
+    CongestionWindow(int initialSize, int maxSize) {
         this.maxSize = maxSize;
-        this.size = maxSize;
+        this.size = Math.min(initialSize, maxSize);
     }
 
     double getSize() {
@@ -64,6 +68,10 @@ final class CongestionWindow {
     /** Records that a domain has answered {@code OVERLOADED}. */
     void recordOverload(int activeCount) {
         resize(-1, activeCount);
+    }
+
+    void grow() {
+        resize(1, 0);
     }
 
     private void resize(double change, int activeCount) {

@@ -60,11 +60,13 @@ public final class Coordinator implements OriginListener {
 
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
     private final ResendInterval resendInterval = new ResendInterval();
+    private final RecentDelays recentDelays = new RecentDelays();
     private final FlowControl flowControl;
     /** When each link was last reported full. It only breaks ties between equal routes. */
     private final Map<String, Long> fullLinkTimesMs = new HashMap<>();
 
     private long attemptCount;
+    private long lastCheckMs = Long.MIN_VALUE;
     private long lastGroupArrivalMs;
     private long uncertainReleasesUntilMs = Long.MIN_VALUE;
 
@@ -173,8 +175,14 @@ public final class Coordinator implements OriginListener {
         return flowControl;
     }
 
+    RecentDelays getRecentDelays() {
+        return recentDelays;
+    }
+
     void recordRoundTrip(long roundTripMs) {
-        resendInterval.recordRoundTrip(roundTripMs, scheduler.getMonotonicMs());
+        long nowMs = scheduler.getMonotonicMs();
+        resendInterval.recordRoundTrip(roundTripMs, nowMs);
+        recentDelays.recordDelay(roundTripMs, nowMs);
     }
 
     long getResendIntervalMs(long startMs, long nowMs) {
@@ -393,7 +401,7 @@ public final class Coordinator implements OriginListener {
                 members.add(open);
             }
         }
-        new GroupSetup(this, members, flowControl.admitRecordedSetups(member, members.size())).start(0);
+        new GroupSetup(this, members, flowControl.admitRecordedSetups(member, members.size())).start();
     }
 
     private boolean checkProgress() {
@@ -402,6 +410,12 @@ public final class Coordinator implements OriginListener {
         List<Operation> overdue = operationsByReservation.values().stream()
                 .takeWhile(operation -> nowMs - operation.addedMs >= ResendInterval.MIN_MS)
                 .toList();
+        if (!overdue.isEmpty()) {
+            // After a pause of this thread, the answers may be waiting in the sockets.
+            long intervalMs = nowMs - Math.max(lastCheckMs, overdue.getFirst().addedMs);
+            recentDelays.recordDelay(intervalMs < ResendInterval.MIN_MS ? 0 : intervalMs, nowMs);
+        }
+        lastCheckMs = nowMs;
         for (Operation operation : overdue) {
             // The refusal of one member ends its whole group.
             if (findOperation(operation.reservationKey) == operation) {

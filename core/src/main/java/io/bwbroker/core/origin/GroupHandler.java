@@ -130,7 +130,7 @@ public record GroupHandler(
                 log.append(LogRecord.newBuilder().setGroup(group));
                 members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member)));
             });
-            new GroupSetup(coordinator, members, permit).start(call.getAgeMs());
+            new GroupSetup(coordinator, members, permit).start();
             answerAfter(group, this::findPendingOperation, call);
         }
     }

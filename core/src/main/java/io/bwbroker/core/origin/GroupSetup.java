@@ -29,10 +29,6 @@ import org.jspecify.annotations.Nullable;
  * race. So are those that need the room of a reservation that a sibling replaces. In a race the younger group gives up all of its holds and starts again. See journal/groups.md.
  */
 final class GroupSetup {
-    private static final long BASE_DEADLINE_MS = 7_000;
-    /** The members may have to be held one at a time. */
-    private static final long DEADLINE_MS_PER_MEMBER = 100;
-
     private static final long MIN_BACKOFF_MS = 10;
     private static final long MAX_BACKOFF_WINDOW_MS = 600;
     /** How often a member that found no room beside its siblings is moved ahead of them. */
@@ -70,9 +66,14 @@ final class GroupSetup {
 
         @Override
         void checkProgress(long nowMs) {
-            if (vote == null && nowMs - startMs >= deadlineMs) {
+            // A member that is being negotiated knows the cause, and refuses by itself.
+            if (vote == null
+                    && deadline.hasPassed(nowMs)
+                    && members.stream().allMatch(member -> member.setup == null)) {
                 refuseByOrigin(
-                        this, Refusal.Reason.TIMEOUT, "the group was not held within " + (nowMs - startMs) + " ms");
+                        this,
+                        Refusal.Reason.TIMEOUT,
+                        "the group was not held within " + deadline.getAgeMs(nowMs) + " ms");
             }
         }
     }
@@ -90,7 +91,8 @@ final class GroupSetup {
                     GroupSetup.this.coordinator.createTemporaryKey(),
                     member.reservation,
                     search,
-                    GroupSetup.this.permit);
+                    GroupSetup.this.permit,
+                    GroupSetup.this.deadline);
             this.member = member;
             this.attemptContext = member.sequential
                     ? AttemptContext.newBuilder().setSiblings(listSiblings()).build()
@@ -119,7 +121,7 @@ final class GroupSetup {
             boolean contended = signal.getType() == Signal.Type.QUEUED || signal.getType() == Signal.Type.BUSY;
             boolean holdsNothing = attemptContext.getSiblings().getSequencesCount() == 0;
             if (!(contended || needsLenders(signal.getRefusal()))
-                    || (member.sequential && (holdsNothing || signal.getMayWait()))) {
+                    || (member.sequential && (holdsNothing || mayWait(signal)))) {
                 super.onAttemptSignal(signal);
             } else if (member.sequential) {
                 restartAfterBackoff(member);
@@ -135,6 +137,7 @@ final class GroupSetup {
             member.setup = null;
             member.vote = new Vote(local, offers, accepted);
             lenders.recordHold(local);
+            countVote();
             advance();
         }
 
@@ -150,6 +153,11 @@ final class GroupSetup {
             } else {
                 refuseGroup(member, refused, byOrigin);
             }
+        }
+
+        /** The wait is bounded, because the siblings keep their holds meanwhile. */
+        private boolean mayWait(Signal signal) {
+            return signal.getMayWait() && coordinator.getMonotonicMs() - lastVoteMs < Limits.DEADLINE_MS;
         }
 
         private boolean needsLenders(Refusal refusal) {
@@ -173,8 +181,13 @@ final class GroupSetup {
     private final List<Member> members = new ArrayList<>();
 
     private final GroupLenders lenders;
-    private final long startMs;
-    private long deadlineMs;
+    /** Shared by the members, so the progress of one counts for all. */
+    private final Deadline deadline;
+    /** The most members that one round has held. Holding fewer again is no progress. */
+    private int maxVoteCount;
+
+    private int voteCount;
+    private long lastVoteMs;
     private long roundStartMs;
     private int roundCount;
     private int reorderCount;
@@ -185,7 +198,7 @@ final class GroupSetup {
         this.permit = permit;
         this.lenders = new GroupLenders(coordinator, reservations);
 
-        this.startMs = coordinator.getMonotonicMs();
+        this.deadline = new Deadline(coordinator);
         long arrivalMs = coordinator.takeGroupArrivalMs();
         reservations.forEach(reservation -> members.add(
                 new Member(reservation.toBuilder().setArrivalMs(arrivalMs).build())));
@@ -216,10 +229,7 @@ final class GroupSetup {
                         || member.getRequest().getReplaces().equals(primaryId));
     }
 
-    /** The {@code queuedMs} before it shorten the group's deadline, but to no less than that of a single setup. */
-    void start(long queuedMs) {
-        deadlineMs = Math.max(Negotiation.DEADLINE_MS, BASE_DEADLINE_MS - queuedMs)
-                + DEADLINE_MS_PER_MEMBER * members.size();
+    void start() {
         members.forEach(coordinator::addOperation);
         startRound();
     }
@@ -240,6 +250,14 @@ final class GroupSetup {
         }
         if (round == roundCount && members.stream().allMatch(member -> member.setup == null)) {
             members.stream().filter(Member::isReady).findFirst().ifPresentOrElse(this::startMember, this::decideGroup);
+        }
+    }
+
+    private void countVote() {
+        lastVoteMs = coordinator.getMonotonicMs();
+        if (++voteCount > maxVoteCount) {
+            maxVoteCount = voteCount;
+            deadline.recordProgress();
         }
     }
 
@@ -319,6 +337,7 @@ final class GroupSetup {
 
     private void abortMembers() {
         roundCount++;
+        voteCount = 0;
         lenders.clearHolds();
         for (Member member : members) {
             if (member.setup != null) {

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
@@ -28,10 +29,6 @@ import org.jspecify.annotations.Nullable;
  * of a backup route use {@code QUOTE}, which holds and records nothing.
  */
 abstract class Negotiation extends Operation {
-
-    /** From the end of the wait in the {@link RequestQueue}. */
-    static final long DEADLINE_MS = 4000;
-
     private static final long MIN_UNREACHABLE_RETRY_MS = 100;
     /** After this many refusals the next route will probably be refused too, so it is quoted before it is held. */
     private static final int MAX_UNQUOTED_REFUSALS = 8;
@@ -42,6 +39,7 @@ abstract class Negotiation extends Operation {
 
     final Reservation reservation;
     final RequestQueue.Permit permit;
+    final Deadline deadline;
     private final RouteSearch search;
     private final long startMs;
     private final List<Refusal> earlierRefusals = new ArrayList<>();
@@ -55,9 +53,7 @@ abstract class Negotiation extends Operation {
     /** The link on which holds were last in the way, and its owner. */
     private @Nullable Refusal contention;
 
-    private @Nullable LocalAttempt quoteAttempt;
-    private long quoteStartMs;
-    private long quoteSendMs;
+    private @Nullable OpenSignal quote;
     private boolean quotesFirst;
 
     /** While {@code route} is a backup that is being quoted, the primary that follows. */
@@ -77,13 +73,15 @@ abstract class Negotiation extends Operation {
             ByteString reservationKey,
             Reservation reservation,
             RouteSearch search,
-            RequestQueue.Permit permit) {
+            RequestQueue.Permit permit,
+            Deadline deadline) {
         super(reservationKey);
         this.coordinator = coordinator;
 
         this.reservation = reservation;
         this.search = search;
         this.permit = permit;
+        this.deadline = deadline;
         this.startMs = coordinator.getMonotonicMs();
         this.route = coordinator.getLocalRoute();
     }
@@ -92,7 +90,7 @@ abstract class Negotiation extends Operation {
     abstract void tryRoute(boolean wasUnreachable);
 
     /** Handles a quote of the current route that is within the price limit. */
-    abstract void onRouteAvailable(List<Offer> offers);
+    abstract void onRouteAvailable(OpenSignal answered, List<Offer> offers);
 
     /** Returns whether the outcome may be a refusal that its domains have not recorded. */
     abstract boolean acceptsUnrecordedRefusal();
@@ -104,6 +102,10 @@ abstract class Negotiation extends Operation {
     void abandonAttempts() {}
 
     void resendIfSilent(long nowMs) {}
+
+    boolean hasExpired(long nowMs) {
+        return deadline.hasPassed(nowMs);
+    }
 
     /** {@code byOrigin} means that the refusal is the coordinator's own, so no domain has recorded it. */
     abstract void finishRefused(Reservation refused, boolean byOrigin);
@@ -150,6 +152,10 @@ abstract class Negotiation extends Operation {
         }
     }
 
+    final Route getRoute() {
+        return route;
+    }
+
     final long getStartMs() {
         return startMs;
     }
@@ -160,48 +166,41 @@ abstract class Negotiation extends Operation {
         if (permit.isReleased()) {
             // Only a quote loses its permit early: its call has been answered.
             cancel();
-        } else if (ageMs >= DEADLINE_MS) {
-            refuse(unreachable != null ? unreachable : createTimeoutRefusal(ageMs), true);
-        } else if (pendingPrimary != null && ageMs >= DEADLINE_MS / 2) {
+        } else if (hasExpired(nowMs)) {
+            refuse(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
+        } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
             reroute();
-        } else if (quoteAttempt == null) {
+        } else if (quote == null) {
             resendIfSilent(nowMs);
-        } else if (nowMs - quoteSendMs >= coordinator.getResendIntervalMs(startMs, nowMs)) {
-            sendQuote();
+        } else {
+            quote.resendIfSilent(nowMs);
         }
     }
 
     @Override
     final void onSignal(Signal signal) {
         permit.recordSignal();
-        if (signal.getType() == Signal.Type.OVERLOADED) {
-            permit.recordOverload();
+        switch (signal.getType()) {
+            case BUSY, QUEUED, OVERLOADED -> recordObstacle(signal);
+            default -> {}
         }
-        if (signal.getType() == Signal.Type.BUSY || signal.getType() == Signal.Type.QUEUED) {
-            contention = signal.hasRefusal() ? signal.getRefusal() : contention;
-        }
-        if (quoteAttempt == null) {
+        if (quote == null) {
             onAttemptSignal(signal);
             return;
         }
         switch (signal.getType()) {
-            case CLEAR -> onQuoteClear(signal);
+            case CLEAR -> onQuoteClear(quote, signal);
             case BLOCKED -> onRefusal(signal.getRefusal(), acceptsUnrecordedRefusal());
             case UNREACHABLE -> onUnreachable(signal.getRefusal());
             default -> {}
         }
     }
 
-    /** Starts or repeats a quote of the current route. No other attempt is in flight meanwhile. */
+    /** Starts a quote of the current route. No other attempt is in flight meanwhile. */
     final void sendQuote() {
-        if (quoteAttempt == null) {
-            quoteAttempt = createAttempt();
-            quoteStartMs = coordinator.getMonotonicMs();
-        }
-        quoteSendMs = coordinator.getMonotonicMs();
-        coordinator.getParticipant().sendFromOrigin(quoteAttempt, Signal.Type.QUOTE);
+        quote = new OpenSignal(coordinator, createAttempt(), Signal.Type.QUOTE);
     }
 
     /** Returns a new attempt on the current route, whose signals come to this operation. */
@@ -240,6 +239,7 @@ abstract class Negotiation extends Operation {
         coordinator.noteRefusal(refusal);
         observeRefusal(refusal);
         if (!lastRoute) {
+            deadline.recordProgress();
             search.addRefusal(route, refusal);
         }
         routeAround(refusal, recorded);
@@ -256,19 +256,15 @@ abstract class Negotiation extends Operation {
         }
     }
 
-    /** Reports that the current route has answered a signal that was sent at these two times. */
-    final void recordRoundTrip(long firstSendMs, long lastSendMs) {
+    /** Reports that the whole of the current route has answered {@code answered}, without a wait for other holds. */
+    final void recordRoundTrip(OpenSignal answered) {
         long nowMs = coordinator.getMonotonicMs();
+        long lastSendMs = answered.getLastSendMs();
         // A prompt answer to a repeated signal means that the first was lost, which says nothing about load.
-        if (firstSendMs == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
-            permit.recordRoundTrip(route, nowMs - firstSendMs);
+        if (answered.firstSendMs == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
+            permit.recordRoundTrip(route, nowMs - answered.firstSendMs);
         }
-        // Counting from the first send would lengthen the interval with every lost signal.
-        coordinator.recordRoundTrip(nowMs - lastSendMs);
-    }
-
-    final void recordQuoteRoundTrip() {
-        recordRoundTrip(quoteStartMs, quoteSendMs);
+        answered.recordAnswer(nowMs);
     }
 
     final void markReachable() {
@@ -283,6 +279,7 @@ abstract class Negotiation extends Operation {
         long maxPriceMicros = Requests.getEffective(reservation).getMaxPriceMicros();
         // Prices are learned one route at a time, and holds for that would fill the ledgers.
         quotesFirst = true;
+        deadline.recordProgress();
         search.addPriceRefusal(route, answer, maxPriceMicros);
         routeAround(
                 createRefusal(
@@ -329,6 +326,19 @@ abstract class Negotiation extends Operation {
         return Objects.requireNonNull(coordinator.getLog().findReservation(key)).getDisruptionsList();
     }
 
+    private void recordObstacle(Signal signal) {
+        if (signal.getType() == Signal.Type.OVERLOADED) {
+            permit.recordOverload();
+        } else if (signal.hasRefusal()) {
+            contention = signal.getRefusal();
+        }
+        if (signal.getTransient()) {
+            deadline.recordProgress();
+        } else {
+            deadline.recordStall();
+        }
+    }
+
     private Refusal createTimeoutRefusal(long ageMs) {
         String detail = "no route was settled within " + ageMs + " ms";
         Refusal blocking = contention;
@@ -343,7 +353,7 @@ abstract class Negotiation extends Operation {
                         .build();
     }
 
-    private void onQuoteClear(Signal answer) {
+    private void onQuoteClear(OpenSignal answered, Signal answer) {
         markReachable();
         if (!checkPrice(answer, acceptsUnrecordedRefusal())) {
             return;
@@ -351,7 +361,7 @@ abstract class Negotiation extends Operation {
         Route primary = pendingPrimary;
         abandonRoute();
         if (primary == null) {
-            onRouteAvailable(answer.getOffersList());
+            onRouteAvailable(answered, answer.getOffersList());
         } else {
             availableBackup = route;
             tryPrimary(primary);
@@ -365,7 +375,7 @@ abstract class Negotiation extends Operation {
             lastRoute = true;
             if (recorded) {
                 refuse(refusal, refusal.getReason() == Refusal.Reason.PRICE);
-            } else if (quoteAttempt != null) {
+            } else if (quote != null) {
                 // The domains must have recorded the decisions that the client sees.
                 abandonRoute();
                 tryRoute(false);
@@ -393,7 +403,7 @@ abstract class Negotiation extends Operation {
 
     /** All requests toward one destination together retry at most once a millisecond. */
     private long getUnreachableRetryMs() {
-        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, DEADLINE_MS / 4);
+        return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, Limits.DEADLINE_MS / 4);
     }
 
     private void reroute() {
@@ -449,9 +459,9 @@ abstract class Negotiation extends Operation {
         cancelTimer();
         abandonAttempts();
         pendingPrimary = null;
-        if (quoteAttempt != null) {
-            coordinator.unregisterAttempt(quoteAttempt);
-            quoteAttempt = null;
+        if (quote != null) {
+            coordinator.unregisterAttempt(quote.local);
+            quote = null;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.AttemptContext;
@@ -19,7 +20,7 @@ final class Quote extends Negotiation {
     private final List<Alternatives> linkAlternatives = new ArrayList<>();
 
     Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
-        super(coordinator, coordinator.createTemporaryKey(), reservation, search, permit);
+        super(coordinator, coordinator.createTemporaryKey(), reservation, search, permit, new Deadline(coordinator));
     }
 
     /** Returns the alternatives of each link that has refused, if the request asks for them. */
@@ -45,8 +46,8 @@ final class Quote extends Negotiation {
     }
 
     @Override
-    void onRouteAvailable(List<Offer> offers) {
-        recordQuoteRoundTrip();
+    void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
+        recordRoundTrip(answered);
         Reservation.Builder quote = createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED);
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));
@@ -63,6 +64,12 @@ final class Quote extends Negotiation {
                                     .sum());
         }
         finish(quote.build());
+    }
+
+    /** A quote cannot stay pending, so it must end before its call does. */
+    @Override
+    boolean hasExpired(long nowMs) {
+        return deadline.getAgeMs(nowMs) >= Limits.DEADLINE_MS;
     }
 
     @Override

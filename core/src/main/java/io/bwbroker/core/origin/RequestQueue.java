@@ -51,6 +51,13 @@ final class RequestQueue {
             return window.getTargetMs();
         }
 
+        ProbeQueue getProbeQueue() {
+            if (probeQueue == null) {
+                probeQueue = new ProbeQueue(scheduler, maxWindowSize);
+            }
+            return probeQueue;
+        }
+
         void recordOverload() {
             window.recordOverload(activeCount);
         }
@@ -125,6 +132,7 @@ final class RequestQueue {
     private final SequencedSet<Share> waitingShares = new LinkedHashSet<>();
 
     private final CongestionWindow window;
+    private @Nullable ProbeQueue probeQueue;
     private int activeCount;
     /** The number of shares that are not empty. */
     private int customerCount;
@@ -176,6 +184,7 @@ final class RequestQueue {
         if (customerCount == 0 && scheduler.getMonotonicMs() - lastProgressMs > IDLE_TIMEOUT_MS) {
             window.resetSize();
             sharesByCustomer.clear();
+            probeQueue = null;
         }
         Share share = sharesByCustomer.get(customer);
         if (share == null) {

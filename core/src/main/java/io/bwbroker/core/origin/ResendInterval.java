@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.Limits;
+
 /**
  * When an origin repeats an unanswered signal. A session loses nothing, and a new session has its signals repeated at
  * once, so this timer is the last resort. It must not fire for signals that merely wait in a queue.
@@ -22,6 +24,7 @@ final class ResendInterval {
     /** Exceeds the slowest recent round trip, because a queue may stand on one path only, and grows with {@code ageMs}. */
     long getIntervalMs(long ageMs, long nowMs) {
         long slowestMs = nowMs < slowestExpiryMs ? slowestRoundTripMs : 0;
-        return Math.clamp(Math.max(ROUND_TRIP_FACTOR * slowestMs, ageMs / 2), MIN_MS, MAX_MS);
+        return Math.max(
+                Math.min(ROUND_TRIP_FACTOR * slowestMs, Limits.DEADLINE_MS), Math.clamp(ageMs / 2, MIN_MS, MAX_MS));
     }
 }

@@ -19,18 +19,22 @@ class Setup extends Negotiation {
     private static final long MIN_BACKOFF_WINDOW_MS = 8;
     private static final long MAX_BACKOFF_WINDOW_MS = 500;
     private static final long MIN_PROBE_INTERVAL_MS = 5;
-    private static final long MAX_PROBE_INTERVAL_MS = 20;
+    /** Probes slow down as a request ages, so their number grows only with the logarithm of a race's duration. */
+    private static final long AGE_PER_PROBE_INTERVAL = 16;
+
     private static final long MIN_OVERLOAD_BACKOFF_MS = 50;
 
     /** The attempt that may hold capacity. Once it is aborted it is never decided. */
-    private @Nullable LocalAttempt holdAttempt;
+    private @Nullable OpenSignal hold;
 
-    private @Nullable LocalAttempt probeAttempt;
+    /** Each probe is a new attempt, so that the answer to a repetition starts no second chain of probes. */
+    private @Nullable OpenSignal probe;
+
+    private boolean probeQueued;
     private long holdStartMs;
     /** Whether the hold has waited for other holds, so that its round trip says nothing about load. */
     private boolean holdQueued;
 
-    private long lastSendMs;
     private long backoffEndMs;
     private int contentionCount;
 
@@ -40,7 +44,17 @@ class Setup extends Negotiation {
             Reservation reservation,
             RouteSearch search,
             RequestQueue.Permit permit) {
-        super(coordinator, reservationKey, reservation, search, permit);
+        this(coordinator, reservationKey, reservation, search, permit, new Deadline(coordinator));
+    }
+
+    Setup(
+            Coordinator coordinator,
+            ByteString reservationKey,
+            Reservation reservation,
+            RouteSearch search,
+            RequestQueue.Permit permit,
+            Deadline deadline) {
+        super(coordinator, reservationKey, reservation, search, permit, deadline);
     }
 
     @Override
@@ -54,7 +68,7 @@ class Setup extends Negotiation {
     }
 
     @Override
-    void onRouteAvailable(List<Offer> offers) {
+    void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
         tryRoute(false);
     }
 
@@ -71,19 +85,25 @@ class Setup extends Negotiation {
 
     @Override
     void resendIfSilent(long nowMs) {
-        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(holdAttempt == null ? nowMs : holdStartMs, nowMs)) {
-            if (holdAttempt != null) {
-                send(holdAttempt, Signal.Type.HOLD);
-            }
-            if (probeAttempt != null) {
-                send(probeAttempt, Signal.Type.PROBE);
-            }
+        if (hold != null && holdQueued && deadline.isOverdue(holdStartMs, nowMs)) {
+            // The probes keep the request alive, but must not keep its holds.
+            backOff(0);
+            sendProbe();
+        }
+        if (hold != null) {
+            hold.resendIfSilent(nowMs);
+        }
+        if (probe != null) {
+            probe.resendIfSilent(nowMs);
         }
     }
 
     @Override
     void onAttemptSignal(Signal signal) {
-        boolean forHold = holdAttempt != null && holdAttempt.key().equals(signal.getAttempt());
+        if (probe != null
+                && (signal.getType() == Signal.Type.BLOCKED || signal.getType() == Signal.Type.PROBE_REFUSED)) {
+            permit.getProbeQueue().recordRefusal();
+        }
         switch (signal.getType()) {
             case HELD -> onHeld(signal);
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
@@ -91,7 +111,8 @@ class Setup extends Negotiation {
             case UNREACHABLE -> onUnreachable(signal.getRefusal());
             case CLEAR -> onProbeAnswer(true);
             case BUSY -> {
-                if (forHold) {
+                if (hold != null && hold.local.key().equals(signal.getAttempt())) {
+                    hold.recordAnswer(coordinator.getMonotonicMs());
                     backOff(0);
                     sendProbe();
                 } else {
@@ -105,9 +126,7 @@ class Setup extends Negotiation {
             }
             case QUEUED -> {
                 holdQueued = true;
-                if (probeAttempt == null) {
-                    sendProbe();
-                }
+                sendProbe();
             }
             default -> {}
         }
@@ -134,24 +153,31 @@ class Setup extends Negotiation {
     }
 
     private void onHeld(Signal answer) {
-        LocalAttempt decided = Objects.requireNonNull(holdAttempt, "HELD without a hold");
+        OpenSignal decided = Objects.requireNonNull(hold, "HELD without a hold");
         if (!holdQueued) {
-            recordRoundTrip(holdStartMs, lastSendMs);
+            recordRoundTrip(decided);
         }
         if (checkPrice(answer, true)) {
             cancelTimer();
             forgetProbe();
-            finishHeld(decided, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
+            finishHeld(decided.local, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
         }
     }
 
     private void onProbeAnswer(boolean clear) {
         markReachable();
-        long remainingMs = backoffEndMs - coordinator.getMonotonicMs();
-        // A race is over within a few hundred milliseconds. A longer wait means a stalled hold, so probing slows down.
-        long ageMs = coordinator.getMonotonicMs() - getStartMs();
-        long intervalMs = Math.clamp(ageMs / 100, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
-        if (holdAttempt != null || !clear || remainingMs > intervalMs) {
+        long nowMs = coordinator.getMonotonicMs();
+        OpenSignal answered = Objects.requireNonNull(probe, "an answer without a probe");
+        answered.recordAnswer(nowMs);
+        permit.getProbeQueue().recordRoundTrip(getRoute(), nowMs - answered.firstSendMs);
+        forgetProbe();
+        if (clear) {
+            deadline.recordProgress();
+        }
+        long remainingMs = backoffEndMs - nowMs;
+        long intervalMs = Math.clamp(
+                deadline.getAgeMs(nowMs) / AGE_PER_PROBE_INTERVAL, MIN_PROBE_INTERVAL_MS, MAX_BACKOFF_WINDOW_MS);
+        if (hold != null || !clear || remainingMs > intervalMs) {
             setTimer(intervalMs, this::sendProbe);
         } else {
             setTimer(Math.max(0, remainingMs), this::startHold);
@@ -177,34 +203,37 @@ class Setup extends Negotiation {
         forgetProbe();
         holdStartMs = coordinator.getMonotonicMs();
         holdQueued = false;
-        holdAttempt = createAttempt();
-        send(holdAttempt, Signal.Type.HOLD);
+        hold = new OpenSignal(coordinator, createAttempt(), Signal.Type.HOLD);
     }
 
     private void abortHold() {
-        if (holdAttempt != null) {
-            coordinator.unregisterAttempt(holdAttempt);
-            coordinator.getParticipant().sendFromOrigin(holdAttempt, Signal.Type.ABORT);
-            holdAttempt = null;
+        if (hold != null) {
+            coordinator.unregisterAttempt(hold.local);
+            coordinator.getParticipant().withdrawHold(hold.local);
+            hold = null;
         }
     }
 
     private void sendProbe() {
-        if (probeAttempt == null) {
-            probeAttempt = createAttempt();
+        if (probe == null) {
+            permit.getProbeQueue().add(this);
+            probeQueued = probe == null;
         }
-        send(probeAttempt, Signal.Type.PROBE);
+    }
+
+    void openProbe() {
+        probeQueued = false;
+        probe = new OpenSignal(coordinator, createAttempt(), Signal.Type.PROBE);
     }
 
     private void forgetProbe() {
-        if (probeAttempt != null) {
-            coordinator.unregisterAttempt(probeAttempt);
-            probeAttempt = null;
+        if (probe != null) {
+            coordinator.unregisterAttempt(probe.local);
+            probe = null;
+            permit.getProbeQueue().closeProbe();
+        } else if (probeQueued) {
+            probeQueued = false;
+            permit.getProbeQueue().remove(this);
         }
-    }
-
-    private void send(LocalAttempt local, Signal.Type type) {
-        lastSendMs = coordinator.getMonotonicMs();
-        coordinator.getParticipant().sendFromOrigin(local, type);
     }
 }

@@ -35,7 +35,8 @@ record Admitter(
         ClockGuard clockGuard,
         BrokerEnvironment environment,
         BrokerOptions options,
-        OfferSigner signer) {
+        OfferSigner signer,
+        ParticipationTable participations) {
     /** One customer cannot use up its origin's share in a neighbour, and one neighbour cannot use up the domain. */
     private static final int CUSTOMER_SHARE_DIVISOR = 4;
 
@@ -105,18 +106,49 @@ record Admitter(
 
     /** Returns {@code QUEUED} or {@code BUSY} for an attempt that only holds are in the way of. */
     Signal createContentionSignal(Signal.Type type, LocalAttempt local) {
-        Allocation allocation = local.createAllocation().build();
+        Allocation allocation = local.createAllocation()
+                .addAllLinks(Stream.of(local.getIngress(), local.getEgress())
+                        .filter(state.getLinks().getCalendars()::containsKey)
+                        .toList())
+                .build();
         Signal.Builder signal = SignalSender.createSignal(type, local);
-        Stream.of(local.getIngress(), local.getEgress())
-                .filter(linkId -> state.getLinks().getCalendars().containsKey(linkId)
-                        && !state.getLinks().hasRoomOnLink(linkId, allocation, List.of()))
+        allocation.getLinksList().stream()
+                .filter(linkId -> !state.getLinks().hasRoomOnLink(linkId, allocation, List.of()))
                 .findFirst()
                 .ifPresent(linkId -> signal.setRefusal(
                         local.createRefusal(Refusal.Reason.TIMEOUT, "").setLink(linkId)));
-        return signal.setMayWait(local.context().hasSiblings()
+        return signal.setTransient(!isBlockedByStalledHolds(allocation))
+                .setMayWait(local.context().hasSiblings()
                         && (!(evaluateAttempt(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
                 .build();
+    }
+
+    /** Returns {@code OVERLOADED} for an attempt that exceeds the quota of its upstream neighbour. */
+    Signal createQuotaSignal(LocalAttempt local) {
+        boolean fitsAlone = state.getConfig()
+                .getAdmission()
+                .isWithinQuota(1, local.attempt().getMbps());
+        return SignalSender.createSignal(Signal.Type.OVERLOADED, local)
+                .setTransient(fitsAlone
+                        && participations
+                                .streamStalled()
+                                .noneMatch(
+                                        other -> other.local.getUpstreamDomain().equals(local.getUpstreamDomain())))
+                .build();
+    }
+
+    private boolean isBlockedByStalledHolds(Allocation allocation) {
+        return participations
+                        .streamStalled()
+                        .anyMatch(other -> ContentionQueue.overlaps(allocation, other.hold.getAllocation()))
+                && !state.getLinks()
+                        .hasRoom(
+                                allocation,
+                                participations
+                                        .streamRecent()
+                                        .map(other -> other.hold.getAllocation())
+                                        .toList());
     }
 
     private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {

@@ -80,7 +80,7 @@ final class ContentionQueue {
         return candidates.subList(0, victimCount);
     }
 
-    private static boolean overlaps(Allocation left, Allocation right) {
+    static boolean overlaps(Allocation left, Allocation right) {
         return left.getStartS() < right.getEndS()
                 && right.getStartS() < left.getEndS()
                 && !Collections.disjoint(left.getLinksList(), right.getLinksList());

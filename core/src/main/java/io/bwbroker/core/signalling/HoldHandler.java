@@ -167,7 +167,7 @@ final class HoldHandler {
     /** Returns false, having done nothing, if only holds are in the way. */
     private boolean tryToDecide(LocalAttempt local) {
         if (admitter.isOverloaded(local) || !admitter.areRulesReady()) {
-            sender.sendUpstream(local, Signal.Type.OVERLOADED);
+            sender.sendTransient(local, Signal.Type.OVERLOADED);
             return true;
         }
         Verdict verdict = admitter.evaluateAttempt(local);
@@ -176,7 +176,7 @@ final class HoldHandler {
         } else if (sender.reportIfUnreachable(local)) {
             return true;
         } else if (!admitter.isWithinQuota(local)) {
-            sender.sendUpstream(local, Signal.Type.OVERLOADED);
+            sender.sendUpstream(local, admitter.createQuotaSignal(local));
         } else if (admissible.contended()) {
             // A victim may have shared its load with another allocation, so the room is checked again.
             return admitter.usesPriority(local)
@@ -259,7 +259,10 @@ final class HoldHandler {
                 local, allocation, participations.listAll(), admitter.state().getLinks());
         for (Participation victim : victims) {
             dropHold(victim);
-            sender.sendUpstream(victim.local, Signal.Type.BUSY);
+            if (victim.local.isOrigin()) {
+                sendAbort(victim.local);
+            }
+            sender.sendTransient(victim.local, Signal.Type.BUSY);
         }
         return !victims.isEmpty();
     }
@@ -272,7 +275,7 @@ final class HoldHandler {
                 queue.remove(waiter.local());
             } else if (scheduler.getMonotonicMs() - waiter.enqueuedMs() >= ContentionQueue.MAX_WAIT_MS) {
                 queue.remove(waiter.local());
-                sender.sendUpstream(waiter.local(), Signal.Type.BUSY);
+                sender.sendTransient(waiter.local(), Signal.Type.BUSY);
             }
         }
     }

@@ -62,8 +62,8 @@ public final class Participant implements NeighbourListener {
         DecisionFactory decisions = new DecisionFactory(state, environment);
         ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
         OfferSigner signer = new OfferSigner(state.getHeader());
-        Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer);
         participations = new ParticipationTable(scheduler);
+        Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment, options.earlyCrankback());
         holds = new HoldHandler(participations, log, decisions, scheduler, admitter, sender, signer, refusals);
@@ -91,6 +91,15 @@ public final class Participant implements NeighbourListener {
     /** Starts or repeats a {@code HOLD}, {@code RECOVER}, {@code PROBE} or {@code QUOTE}, or ends it with {@code ABORT}. */
     public void sendFromOrigin(LocalAttempt local, Signal.Type type) {
         dispatchSignal(local, SignalSender.createSignal(type, local).build(), participations.find(local.key()));
+    }
+
+    /** Ends a {@code HOLD} of this leader. In a race most never leave the origin, and those need no {@code ABORT}. */
+    public void withdrawHold(LocalAttempt local) {
+        if (participations.contains(local)) {
+            sendFromOrigin(local, Signal.Type.ABORT);
+        } else {
+            holds.dropAttempt(local);
+        }
     }
 
     /** Appends the origin's decision, in {@code record} with the new value of the reservation, and starts the commit. */
@@ -286,7 +295,10 @@ public final class Participant implements NeighbourListener {
             return;
         }
         if (!local.isOrigin()) {
-            sender.sendUpstream(local, Signal.Type.INQUIRE);
+            // A holder sends inquiries of its own.
+            if (!participations.contains(local)) {
+                sender.sendUpstream(local, Signal.Type.INQUIRE);
+            }
         } else if (local.attempt().getTerm() <= term && !participations.contains(local)) {
             holds.sendAbort(local);
         }

@@ -2,12 +2,14 @@ package io.bwbroker.core.signalling;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Hold;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns a leader's participations. One exists from an attempt's hold until its abort or its {@code COMMITTED}. */
@@ -35,6 +37,20 @@ final class ParticipationTable {
     /** Returns a copy, oldest first. */
     List<Participation> listAll() {
         return List.copyOf(participationsByKey.values());
+    }
+
+    /** Returns the holds that have been unresolved for a whole deadline. It visits no younger participation. */
+    Stream<Participation> streamStalled() {
+        return participationsByKey.values().stream().takeWhile(this::isOld).filter(Participation::isHolding);
+    }
+
+    /** Returns the other holds. */
+    Stream<Participation> streamRecent() {
+        return participationsByKey.values().stream().dropWhile(this::isOld).filter(Participation::isHolding);
+    }
+
+    private boolean isOld(Participation participation) {
+        return scheduler.getMonotonicMs() - participation.startMs >= Limits.DEADLINE_MS;
     }
 
     /** {@code local} has no participation, and {@code hold} is durable once {@code entry} is. */

@@ -124,7 +124,7 @@ final class ProbeHandler {
     /** Returns null if the probe ends here, having answered it. */
     private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
         if (!admitter.areRulesReady()) {
-            sender.sendUpstream(local, Signal.Type.OVERLOADED);
+            sender.sendTransient(local, Signal.Type.OVERLOADED);
             return null;
         }
         switch (admitter.evaluateAttempt(local)) {
@@ -135,7 +135,7 @@ final class ProbeHandler {
                 if (type == Signal.Type.QUOTE) {
                     sender.sendUpstream(local, Signal.Type.BLOCKED, refused.refusal());
                 } else if (log.isBacklogFull()) {
-                    sender.sendUpstream(local, Signal.Type.OVERLOADED);
+                    sender.sendTransient(local, Signal.Type.OVERLOADED);
                 } else if (!refusals.answerIfResolved(local, Signal.Type.PROBE_REFUSED)) {
                     refusals.refuseAttempt(local, refused.refusal(), Signal.Type.PROBE_REFUSED);
                 }

@@ -47,6 +47,11 @@ final class SignalSender {
         sendUpstream(local, createSignal(type, local).setRefusal(refusal).build());
     }
 
+    /** Sends a {@code BUSY} or {@code OVERLOADED} whose cause is load. */
+    void sendTransient(LocalAttempt local, Signal.Type type) {
+        sendUpstream(local, createSignal(type, local).setTransient(true).build());
+    }
+
     void sendUpstream(LocalAttempt local, Signal signal) {
         if (local.isOrigin()) {
             scheduler.enqueue(() -> origin.onUpstreamSignal(signal));

@@ -79,6 +79,31 @@ class FlowControlTest {
     }
 
     @Test
+    void pathThatAnswersSlowlyRefusesNothing() {
+        OverloadModel model = new OverloadModel(1);
+        model.hub.setupsPerS = 50;
+        Client client = model.createClient("jelvane", "z");
+
+        client.reserve(250);
+        model.runFor(30_000);
+
+        assertThat(client.confirmedCount).isEqualTo(250);
+    }
+
+    @Test
+    void pauseOfOriginRefusesNothing() {
+        OverloadModel model = new OverloadModel(1);
+        Client client = model.createClient("jelvane", "z");
+        client.reserve(100);
+
+        model.nowMs += 5000;
+        model.origins.getFirst().runTimers();
+        model.runFor(2000);
+
+        assertThat(client.confirmedCount).isEqualTo(100);
+    }
+
+    @Test
     void burstDrainsAtCapacityWithoutSheddingAndLeavesNoTrace() {
         OverloadModel model = new OverloadModel(1);
         model.hub.setupsPerS = 2000;

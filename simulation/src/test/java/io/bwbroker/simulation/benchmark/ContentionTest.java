@@ -20,4 +20,20 @@ class ContentionTest {
             }
         }
     }
+
+    /** A domain takes 2 to 5 ms for a signal, or a replication round 1 s. */
+    @ParameterizedTest
+    @EnumSource
+    void slowDomainsCauseNoTimeout(ContentionPolicy policy) {
+        assertNoTimeout(new Race(Shape.RING, policy, 500, 100_000), 5_000);
+        assertNoTimeout(new Race(Shape.ROUTED_RING, policy, 500, 100_000), 5_000);
+        assertNoTimeout(new Race(Shape.ONE_LINK, policy, 500, 12_000), 2_000);
+        assertNoTimeout(new Race(Shape.RING, policy, 500, 1_000_000), 0);
+    }
+
+    private static void assertNoTimeout(Race race, long processingTimeUs) {
+        Race.Result result = race.run(0, processingTimeUs);
+        assertThat(result.falseRefusalCount()).as("%s", race).isZero();
+        assertThat(result.timeoutCount()).as("%s", race).isZero();
+    }
 }

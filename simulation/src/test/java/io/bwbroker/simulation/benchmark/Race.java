@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** 400 requests of 2 to 8 Gbps that arrive within 20 ms and race for 20 Gbps on a ring of six domains. */
 record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicationRoundUs) {
@@ -39,6 +41,30 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
      */
     record Result(double soldPercent, int falseRefusalCount, int timeoutCount, double lastAnswerMs) {}
 
+    /** A client that repeats its call until it has a final outcome. */
+    private static final class Racer {
+        private final Supplier<ClientCall<Reservation>> sender;
+        private ClientCall<Reservation> call;
+
+        Racer(Supplier<ClientCall<Reservation>> sender) {
+            this.sender = sender;
+        }
+
+        boolean isFinished() {
+            return call != null
+                    && call.getReply() instanceof Reply.Success<Reservation>(Reservation reservation)
+                    && !Outcomes.isPending(reservation);
+        }
+
+        void repeatIfOpen() {
+            if (call == null || (call.isAnswered() && !isFinished())) {
+                call = sender.get();
+            }
+        }
+    }
+
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final int MAX_POLL_COUNT = 700;
     private static final int DOMAIN_COUNT = 6;
     private static final int RACER_COUNT = 400;
     private static final long CAPACITY_MBPS = 20_000;
@@ -46,6 +72,11 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
     private static final long DURATION_S = 7_200;
 
     Result run(long seed) {
+        return run(seed, 0);
+    }
+
+    /** Each domain takes {@code processingTimeUs} for each signal. */
+    Result run(long seed, long processingTimeUs) {
         FederationSpec spec = new FederationSpec();
         for (int i = 0; i < DOMAIN_COUNT; i++) {
             spec.addDomain("d" + i, 1);
@@ -58,25 +89,31 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
         Federation federation = new Federation(seed, spec, BrokerOptions.DEFAULT.withContentionPolicy(policy), true);
         CheckedFederation checked = CheckedFederation.start(
                 federation, Conditions.createFaultless(hopDelayUs, replicationRoundUs), AbstractGroup::new, Set.of());
+        federation.getNetwork().setProcessingTimeUs(processingTimeUs);
         Scheduler scheduler = federation.getScheduler();
         long startUs = scheduler.getTimeUs();
-        List<ClientCall<Reservation>> calls = new ArrayList<>();
+        List<Racer> racers = new ArrayList<>();
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         for (int i = 0; i < RACER_COUNT; i++) {
             ReservationRequest request = createRequest(random);
             String originId = request.getSource().substring(0, 2);
             String requestId = "r" + i;
-            scheduler.schedule(
-                    random.nextInt(20_000),
-                    () -> calls.add(checked.client()
-                            .reserve(federation.getDomain(originId).getLeader(), requestId, request)));
+            Racer racer = new Racer(() ->
+                    checked.client().reserve(federation.getDomain(originId).getLeader(), requestId, request));
+            racers.add(racer);
+            scheduler.schedule(random.nextInt(20_000), racer::repeatIfOpen);
+        }
+        for (int count = 0; count < MAX_POLL_COUNT && !racers.stream().allMatch(Racer::isFinished); count++) {
+            scheduler.runForMs(POLL_INTERVAL_MS);
+            racers.forEach(Racer::repeatIfOpen);
         }
         checked.healAndCheckProgress();
 
         int falseRefusalCount = 0;
         int timeoutCount = 0;
         long lastAnswerUs = 0;
-        for (ClientCall<Reservation> call : calls) {
+        for (Racer racer : racers) {
+            ClientCall<Reservation> call = racer.call;
             Reservation reservation = call.getValue();
             verify(!Outcomes.isPending(reservation), "a racer is still pending: %s", reservation);
             lastAnswerUs = Math.max(lastAnswerUs, call.getReplyTimeUs() - startUs);

@@ -1,8 +1,10 @@
 package io.bwbroker.simulation.federation;
 
 import io.bwbroker.proto.Signal;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,6 +25,8 @@ public final class SignalNetwork {
     private final Set<Direction> cuts = new HashSet<>();
     private Predicate<Envelope> interceptor = envelope -> false;
     private UnaryOperator<Envelope> borderRewriter = UnaryOperator.identity();
+    private final Map<String, Long> busyUntilUsByDomain = new HashMap<>();
+    private long processingTimeUs;
     private boolean sessionUpdateScheduled;
     private long lastLateArrivalUs = Long.MAX_VALUE;
 
@@ -39,6 +43,11 @@ public final class SignalNetwork {
     /** {@code newRewriter} replaces each border message on its way. The interceptor does not see those. */
     public void setBorderRewriter(UnaryOperator<Envelope> newRewriter) {
         borderRewriter = newRewriter;
+    }
+
+    /** Makes every domain slow: it handles one signal at a time, in order of arrival, and each takes {@code timeUs}. */
+    public void setProcessingTimeUs(long timeUs) {
+        processingTimeUs = timeUs;
     }
 
     public void setCut(String from, String to, boolean cut) {
@@ -75,7 +84,7 @@ public final class SignalNetwork {
             if (!scheduler.drawBoolean(conditions.lossProbability())) {
                 scheduler.schedule(delayUs, () -> {
                     if (!late || scheduler.getTimeUs() <= lastLateArrivalUs) {
-                        deliver(envelope);
+                        deliverInTurn(envelope);
                     }
                 });
             }
@@ -97,6 +106,17 @@ public final class SignalNetwork {
                 destination.listLeaders().forEach(leader -> deliver(borderRewriter.apply(envelope), leader));
             }
         });
+    }
+
+    private void deliverInTurn(Envelope envelope) {
+        if (processingTimeUs == 0) {
+            deliver(envelope);
+            return;
+        }
+        long nowUs = scheduler.getTimeUs();
+        long endUs = Math.max(nowUs, busyUntilUsByDomain.getOrDefault(envelope.to(), nowUs)) + processingTimeUs;
+        busyUntilUsByDomain.put(envelope.to(), endUs);
+        scheduler.schedule(endUs - nowUs, () -> deliver(envelope));
     }
 
     private void deliver(Envelope envelope) {

@@ -1,0 +1,66 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.state.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Limits the open probes toward one destination. The probes of a race would otherwise queue in slow domains, ahead of
+ * the signals that resolve the holds. They have a window of their own, because they wait for no replication.
+ */
+final class ProbeQueue {
+    /** It doubles with each prompt round trip. */
+    private static final int INITIAL_WINDOW_SIZE = 4;
+
+    private final Scheduler scheduler;
+    private final CongestionWindow window;
+    private final SequencedSet<Setup> waiters = new LinkedHashSet<>();
+    private int openCount;
+
+    ProbeQueue(Scheduler scheduler, int maxWindowSize) {
+        this.scheduler = scheduler;
+        this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize);
+    }
+
+    /** Calls {@link Setup#openProbe}, now or when it is the turn of {@code setup}. */
+    void add(Setup setup) {
+        waiters.add(setup);
+        drain();
+    }
+
+    void remove(Setup setup) {
+        waiters.remove(setup);
+    }
+
+    /** Records the answer of a whole route. */
+    void recordRoundTrip(Route route, long roundTripMs) {
+        window.recordRoundTrip(route, roundTripMs, openCount, scheduler.getMonotonicMs());
+        recordProgress();
+    }
+
+    /** Refusals end the race, and their times say nothing about the whole route. */
+    void recordRefusal() {
+        window.grow();
+        recordProgress();
+    }
+
+    void closeProbe() {
+        openCount--;
+        if (!waiters.isEmpty()) {
+            scheduler.enqueue(this::drain);
+        }
+    }
+
+    /** The queue has moved, which is progress for all that wait in it. */
+    private void recordProgress() {
+        waiters.forEach(waiter -> waiter.deadline.recordProgress());
+    }
+
+    private void drain() {
+        while (!waiters.isEmpty() && openCount < window.getSize()) {
+            openCount++;
+            waiters.removeFirst().openProbe();
+        }
+    }
+}
