@@ -118,7 +118,9 @@ final class GroupSetup {
 
         @Override
         void onAttemptSignal(Signal signal) {
-            boolean contended = signal.getType() == Signal.Type.QUEUED || signal.getType() == Signal.Type.BUSY;
+            boolean contended = signal.getType() == Signal.Type.QUEUED
+                    || signal.getType() == Signal.Type.BUSY
+                    || (signal.getType() == Signal.Type.OVERLOADED && !signal.getMayWait());
             boolean holdsNothing = attemptContext.getSiblings().getSequencesCount() == 0;
             if (!(contended || needsLenders(signal.getRefusal()))
                     || (member.sequential && (holdsNothing || mayWait(signal)))) {

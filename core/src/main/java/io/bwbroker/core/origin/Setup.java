@@ -112,7 +112,9 @@ class Setup extends Negotiation {
             case CLEAR -> onProbeAnswer(true);
             case BUSY -> {
                 if (hold != null && hold.local.key().equals(signal.getAttempt())) {
-                    hold.recordAnswer(coordinator.getMonotonicMs());
+                    if (!holdQueued) {
+                        hold.recordAnswer(coordinator.getMonotonicMs());
+                    }
                     backOff(0);
                     sendProbe();
                 } else {

@@ -11,7 +11,6 @@ import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.state.HoldTable;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
@@ -54,15 +53,8 @@ record Admitter(
                 && (log.isBacklogFull() || state.getHolds().exceedsEqualShare(local.getUpstreamDomain()));
     }
 
-    /** Returns whether the upstream neighbour may have one more hold. */
-    boolean isWithinQuota(LocalAttempt local) {
-        HoldTable.Usage usage = state.getHolds().getUsage(local.getUpstreamDomain());
-        return local.isOrigin()
-                || state.getConfig()
-                        .getAdmission()
-                        .isWithinQuota(
-                                usage.getHoldCount() + 1,
-                                usage.getHeldMbps() + local.attempt().getMbps());
+    HoldQuota getQuota(LocalAttempt local) {
+        return new HoldQuota(state, participations, local);
     }
 
     /** Racing groups need an order under either policy. */
@@ -98,6 +90,9 @@ record Admitter(
             admissible = addOverlaps(admissible, lenders);
         }
         refusal = checkLiveCounts(local, admissible.allocation());
+        if (refusal == null && local.context().hasSiblings()) {
+            refusal = getQuota(local).findGroupRefusal();
+        }
         if (refusal == null && admissible.contended() && local.context().hasSiblings()) {
             refusal = new GroupContention(state, local, admissible).findRefusal();
         }
@@ -121,20 +116,6 @@ record Admitter(
                 .setMayWait(local.context().hasSiblings()
                         && (!(evaluateAttempt(local) instanceof Verdict.Admissible admissible)
                                 || new GroupContention(state, local, admissible).mayWait()))
-                .build();
-    }
-
-    /** Returns {@code OVERLOADED} for an attempt that exceeds the quota of its upstream neighbour. */
-    Signal createQuotaSignal(LocalAttempt local) {
-        boolean fitsAlone = state.getConfig()
-                .getAdmission()
-                .isWithinQuota(1, local.attempt().getMbps());
-        return SignalSender.createSignal(Signal.Type.OVERLOADED, local)
-                .setTransient(fitsAlone
-                        && participations
-                                .streamStalled()
-                                .noneMatch(
-                                        other -> other.local.getUpstreamDomain().equals(local.getUpstreamDomain())))
                 .build();
     }
 

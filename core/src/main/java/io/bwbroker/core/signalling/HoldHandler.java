@@ -175,8 +175,8 @@ final class HoldHandler {
             refusals.refuseAttempt(local, ((Verdict.Refused) verdict).refusal(), Signal.Type.REFUSED);
         } else if (sender.reportIfUnreachable(local)) {
             return true;
-        } else if (!admitter.isWithinQuota(local)) {
-            sender.sendUpstream(local, admitter.createQuotaSignal(local));
+        } else if (!admitter.getQuota(local).hasRoom()) {
+            sender.sendUpstream(local, admitter.getQuota(local).createOverloadedSignal());
         } else if (admissible.contended()) {
             // A victim may have shared its load with another allocation, so the room is checked again.
             return admitter.usesPriority(local)

@@ -49,7 +49,12 @@ final class SignalSender {
 
     /** Sends a {@code BUSY} or {@code OVERLOADED} whose cause is load. */
     void sendTransient(LocalAttempt local, Signal.Type type) {
-        sendUpstream(local, createSignal(type, local).setTransient(true).build());
+        sendUpstream(
+                local,
+                createSignal(type, local)
+                        .setTransient(true)
+                        .setMayWait(type == Signal.Type.OVERLOADED)
+                        .build());
     }
 
     void sendUpstream(LocalAttempt local, Signal signal) {

@@ -11,6 +11,7 @@ import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,25 @@ class GroupTest {
                 .containsExactlyInAnyOrder(
                         Refusal.Reason.CAPACITY, Refusal.Reason.POLICY, Refusal.Reason.POLICY, Refusal.Reason.POLICY);
         scenario.finishAndExpect("g-0", Phase.REFUSED);
+    }
+
+    @Test
+    void groupsShareHoldQuotaAndOneThatExceedsItIsRefusedAtOnce() {
+        FederationSpec spec = Scenario.createChain();
+        spec.editTerms("d1").getAdmissionBuilder().setMaxHoldsPerNeighbour(3);
+        scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+        ClientCall<GroupStatus> first = reserve("d0", "a", createRequests("a", "d0", "d2", 2, 100));
+        ClientCall<GroupStatus> second = reserve("d0", "b", createRequests("b", "d0", "d2", 3, 100));
+        ClientCall<GroupStatus> tooLarge = reserve("d0", "c", createRequests("c", "d0", "d2", 4, 100));
+        scenario.runForMs(2_000);
+
+        assertThat(List.of(first, second))
+                .flatExtracting(call -> call.getValue().getReservationsList())
+                .extracting(Reservation::getPhase)
+                .containsOnly(Phase.CONFIRMED);
+        assertThat(tooLarge.getValue().getReservationsList())
+                .extracting(member -> member.getRefusal().getRule())
+                .containsExactlyInAnyOrder("hold_quota", "group", "group", "group");
     }
 
     @Test

@@ -1,0 +1,65 @@
+package io.bwbroker.core.signalling;
+
+import io.bwbroker.core.admission.AdmissionControl;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.HoldTable;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The quota of the neighbour that has sent {@code local}. Groups compete for it by the rules of {@link GroupContention}. */
+record HoldQuota(DomainState state, ParticipationTable participations, LocalAttempt local) {
+    boolean hasRoom() {
+        HoldTable.Usage usage = state.getHolds().getUsage(local.getUpstreamDomain());
+        return local.isOrigin() || hasRoomBeside(usage.getHoldCount(), usage.getHeldMbps());
+    }
+
+    /** Returns the refusal if the siblings of a group's member alone leave no room, or null. */
+    @Nullable
+    Refusal findGroupRefusal() {
+        return hasRoom() || hasRoomBesideSiblingsAnd(_ -> false)
+                ? null
+                : AdmissionControl.refuseByRule(
+                                local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this group")
+                        .setScope(Refusal.Scope.UPSTREAM)
+                        .build();
+    }
+
+    Signal createOverloadedSignal() {
+        return SignalSender.createSignal(Signal.Type.OVERLOADED, local)
+                .setTransient(participations.streamStalled().noneMatch(this::usesQuota))
+                .setMayWait(local.context().hasSiblings()
+                        && hasRoomBesideSiblingsAnd(
+                                other -> ContentionQueue.ARRIVAL_ORDER.compare(other, local.attempt()) < 0))
+                .build();
+    }
+
+    private boolean hasRoomBesideSiblingsAnd(Predicate<Attempt> filter) {
+        Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
+        String origin = local.attempt().getDomains(0);
+        LongSummaryStatistics heldMbps = participations.listAll().stream()
+                .filter(this::usesQuota)
+                .map(participation -> participation.local.attempt())
+                .filter(other -> filter.test(other)
+                        || (other.getDomains(0).equals(origin) && siblings.contains(other.getSequence())))
+                .mapToLong(Attempt::getMbps)
+                .summaryStatistics();
+        return hasRoomBeside((int) heldMbps.getCount(), heldMbps.getSum());
+    }
+
+    private boolean usesQuota(Participation participation) {
+        return participation.isHolding()
+                && participation.local.getUpstreamDomain().equals(local.getUpstreamDomain());
+    }
+
+    private boolean hasRoomBeside(int holdCount, long heldMbps) {
+        return state.getConfig()
+                .getAdmission()
+                .isWithinQuota(holdCount + 1, heldMbps + local.attempt().getMbps());
+    }
+}
