@@ -176,7 +176,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 environment,
                 new DisruptionRecorder(
                         state, log, reader, scheduler, clockGuard, environment, coordinator, guard::isOperating),
-                guard::isOperating);
+                guard::hasCollected);
         TerminationHandler terminations = new TerminationHandler(
                 state, log, reader, scheduler, environment, coordinator.getParticipant(), notices);
         leadership = new Leadership(
@@ -347,7 +347,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback) {
         handleWitnessedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
+            leader.guard.checkCollected();
             leader.terminations.terminate(actor, reservationId, reason, call);
         });
     }

@@ -151,6 +151,18 @@ public final class RollbackGuard implements SignalFilter {
         }
     }
 
+    /** As {@link #isOperating}, but also true if only conflicts remain. A termination may be what resolves one. */
+    public boolean hasCollected() {
+        return operationsStarted && !recovery.isCollecting();
+    }
+
+    /** As {@link #checkAdmitting}, but passes once the neighbours have sent everything. */
+    public void checkCollected() {
+        if (recovery.isSuspended() && !hasCollected()) {
+            throw createSuspensionError();
+        }
+    }
+
     /** As {@link #checkRecovered}, but a call about a decided request passes once the neighbours have sent everything. */
     public void checkReservation(String customer, String requestId) {
         if (recovery.isRecovering()) {
@@ -162,10 +174,8 @@ public final class RollbackGuard implements SignalFilter {
     public void checkRequest(String customer, String requestId) {
         if (recovery.isSuspended()) {
             Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
-            if (!operationsStarted
-                    || recovery.isCollecting()
-                    || reservation == null
-                    || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+            checkCollected();
+            if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
                 throw createSuspensionError();
             }
         }
