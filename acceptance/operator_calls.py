@@ -30,6 +30,7 @@ def withdraw_outage(cluster: Cluster, outage_id: str, outage: Outage) -> None:
     response = call_operator(owner, "DELETE", f"outages/{outage_id}")
     # The repetition of a call whose answer was lost gets 404.
     assert response.status in (200, 404), response
+    outage.withdrawal_accepted_s = time.monotonic()
 
 
 def terminate_reservation(cluster: Cluster, domain_id: str, reservation_id: str) -> Response:

@@ -159,18 +159,36 @@ def collect_final_loads(record: Record) -> dict[frozenset[str], dict[str, Json]]
     }
 
 
+def list_confirmed_loads(record: Record) -> Iterator[Json]:
+    """Yields the loads that certainly existed from `from_s` until `until_s`.
+
+    While a replacement is in progress, that is what it has in common with the old reservation.
+    """
+    confirmed_s = find_answer_times(record, "outcome", "confirmed")
+    cancelled_s = find_cancellation_times(record)
+    release_sent_s = find_release_send_times(record)
+    confirmations = {reservation["reservation_id"]: reservation for reservation in list_confirmations(record)}
+    for new_id, new in confirmations.items():
+        yield new | {"from_s": confirmed_s[new_id], "until_s": release_sent_s[new_id]}
+        if old := confirmations.get(old_id := get_related_id(new, "replaces") or ""):
+            yield {
+                "reservation_id": new_id,
+                "links": sorted(set(list_links(old)) & set(list_links(new))),
+                "mbps": min(old["mbps"], new["mbps"]) * (old["start"] < new["end"] and new["start"] < old["end"]),
+                "start": max(old["start"], new["start"]),
+                "end": min(old["end"], new["end"]),
+                "from_s": max(confirmed_s[old_id], release_sent_s[old_id]),
+                "until_s": min(confirmed_s[new_id], release_sent_s[new_id], cancelled_s[old_id]),
+            }
+
+
 def check_capacity(record: Record) -> Iterator[str]:
     """Promise 1, from the clients' confirmations, the final and the sampled listings, and the reported peaks."""
     capacities = record.topology.capacities
-    confirmed_s = find_answer_times(record, "outcome", "confirmed")
-    release_sent_s = find_release_send_times(record)
-    for link_id, reservations in group_by_link(list_confirmations(record)).items():
+    for link_id, reservations in group_by_link(list_confirmed_loads(record)).items():
         for reservation in reservations:
-            instant_s = confirmed_s[reservation["reservation_id"]]
             concurrent = (
-                other
-                for other in reservations
-                if confirmed_s[other["reservation_id"]] <= instant_s < release_sent_s[other["reservation_id"]]
+                other for other in reservations if other["from_s"] <= reservation["from_s"] < other["until_s"]
             )
             peak_mbps = compute_peak_mbps(concurrent, reservation["start"], reservation["end"])
             if peak_mbps > capacities[link_id]:
@@ -205,7 +223,10 @@ def check_refusals(record: Record) -> Iterator[str]:
             if (hop["domain"], reservation_id, hop["decision"]) not in decisions or "charge_micros" in hop:
                 yield f"the refused {reservation_id} has hop={hop} with a charge or without a listed decision"
         if refusal["reason"] == "capacity" and not any(
-            outage.affects(reservation | {"path": [refusal["link"]]}) and outage.link_id == refusal["link"]
+            outage.affects(reservation | {"path": [refusal["link"]]})
+            and outage.link_id == refusal["link"]
+            and outage.sent_s <= refused_s[reservation_id]
+            and put_sent_s[reservation_id] <= outage.withdrawal_accepted_s
             for outage in record.outages
         ):
             group_id = get_related_id(reservation, "group_id")
@@ -218,9 +239,16 @@ def check_refusals(record: Record) -> Iterator[str]:
                 and released_s[other["reservation_id"]] >= put_sent_s[reservation_id]
                 and other["reservation_id"] not in replaced_ids
             ]
+            members = [member for member in members if may_use_link(record, member, refusal["link"])]
             peak_mbps = compute_peak_mbps(possibly_concurrent + members, reservation["start"], reservation["end"])
             if peak_mbps <= record.topology.capacities[refusal["link"]]:
                 yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had room at {peak_mbps=}"
+
+
+def may_use_link(record: Record, refused: Json, link_id: str) -> bool:
+    """The `path` of a refused reservation is only the last that was tried."""
+    is_access_link = all(link["id"] != link_id for link in record.topology.links)
+    return not is_access_link or link_id in (refused["source"], refused["destination"])
 
 
 def collect_groups(record: Record) -> dict[str, list[Json]]:
@@ -296,8 +324,22 @@ def check_holds(record: Record) -> Iterator[str]:
                 yield f"the peaks of link={link} differ from its allocations"
 
 
-def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> int:
-    """Assumes default refund terms, and that no outage precedes the release."""
+def check_disruption_causes(record: Record) -> Iterator[str]:
+    """A disruption raises the credits, so each must follow from an operator's call."""
+    for reservation_id, reservation in record.reservations.items():
+        for item in reservation.get("disruptions", []):
+            if item["type"] == "termination":
+                has_cause = reservation_id in record.termination_sent_s
+            else:
+                has_cause = any(
+                    outage.link_id == item["link"] and outage.affects(reservation) for outage in record.outages
+                )
+            if not has_cause:
+                yield f"{reservation_id} has disruption={item} that no operator has declared"
+
+
+def compute_credit_micros(record: Record, reservation: Json, domain_id: str, released_s: float) -> int:
+    """Assumes default refund terms, and that no outage precedes the release, which a client saw at `released_s`."""
     end_s = parse_time(reservation["end"])
     duration_s = end_s - parse_time(reservation["start"])
     unused_s = min(duration_s, max(0, end_s - parse_time(reservation["released_at"])))
@@ -308,7 +350,8 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> 
         return disrupted_micros
     # A termination that loses the race with a release counts in the domains that it has reached, and so does an outage
     # that is withdrawn during a replacement.
-    if reservation["reservation_id"] in record.termination_sent_s or "disruptions" in reservation:
+    termination_sent_s = record.termination_sent_s.get(reservation["reservation_id"], math.inf)
+    if termination_sent_s < released_s or "disruptions" in reservation:
         if reservation["credit_micros_by_domain"][domain_id] == disrupted_micros:
             return disrupted_micros
     replacement = record.reservations.get(get_related_id(reservation, "replaced_by") or "", {})
@@ -318,6 +361,8 @@ def compute_credit_micros(record: Record, reservation: Json, domain_id: str) -> 
 
 def check_charges(record: Record) -> Iterator[str]:
     """Promise 4: the ledgers equal those that follow from the tariffs and the confirmed reservations."""
+    yield from check_disruption_causes(record)
+    released_s = find_answer_times(record, "state", "released")
     topology = record.topology
     expected: dict[str, Counter[tuple[object, ...]]] = {"charges": Counter(), "credits": Counter()}
     for reservation in list_by_outcome(record, "confirmed"):
@@ -334,9 +379,10 @@ def check_charges(record: Record) -> Iterator[str]:
         for index, domain_id in enumerate(domain_ids):
             expected["charges"][domain_id, reservation_id, prices[index], payers[index], sum(prices[index + 1 :])] += 1
             if reservation["state"] == "released":
-                expected["credits"][
-                    domain_id, reservation_id, compute_credit_micros(record, reservation, domain_id)
-                ] += 1
+                credit_micros = compute_credit_micros(record, reservation, domain_id, released_s[reservation_id])
+                expected["credits"][domain_id, reservation_id, credit_micros] += 1
+                if reservation["credit_micros_by_domain"][domain_id] != credit_micros:
+                    yield f"{reservation_id} does not state credit_micros={credit_micros} for domain={domain_id}"
     for name, fields in (("charges", ("payer", "downstream_micros")), ("credits", ())):
         actual = Counter(
             (domain_id, *(line[field] for field in ("reservation_id", "amount_micros", *fields)))

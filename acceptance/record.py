@@ -44,6 +44,7 @@ class Outage:
     sent_s: float
     accepted_s: float = math.inf
     withdrawal_sent_s: float = math.inf
+    withdrawal_accepted_s: float = math.inf
 
     def affects(self, reservation: Json) -> bool:
         overlaps: bool = reservation["start"] < self.end and reservation["end"] > self.start

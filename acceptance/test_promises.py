@@ -4,11 +4,13 @@ import copy
 import time
 import unittest
 from contextlib import closing
+from dataclasses import replace
 
 from acceptance import change_promises, promises
 from acceptance.case import assert_promises
 from acceptance.cluster import Cluster
 from acceptance.observer import wait_until_reachable
+from acceptance.record import Outage
 from acceptance.times import DAY_S, format_time
 from acceptance.topologies import PAIR
 
@@ -129,6 +131,25 @@ class FalsifiedRecordTest(unittest.TestCase):
         self.record.reservations[REFUSED_ID]["mbps"] = 4000
         self.assert_violation(promises.check_refusals, "was refused for capacity")
 
+    def test_refusal_that_no_concurrent_outage_explains(self):
+        refused = self.record.reservations[REFUSED_ID]
+        refused["mbps"] = 4000
+        outage = Outage("ab", refused["start"], refused["end"], sent_s=0)
+        self.record.outages = [outage]
+        self.assertEqual(list(promises.check_refusals(self.record)), [])
+        self.record.outages = [replace(outage, withdrawal_accepted_s=1), replace(outage, sent_s=self.retry.sent_s)]
+        self.assert_violation(promises.check_refusals, "was refused for capacity")
+
+    def test_disruption_that_no_operator_has_declared(self):
+        released = self.record.reservations["a/jelvane/released"]
+        for fields in ({"type": "termination"}, {"type": "outage", "link": "ab", "end": released["end"]}):
+            released["disruptions"] = [{"start": released["start"]} | fields]
+            self.assert_violation(promises.check_charges, "no operator has declared")
+
+    def test_document_that_states_another_credit(self):
+        self.record.reservations["a/jelvane/released"]["credit_micros_by_domain"]["b"] += 1
+        self.assert_violation(promises.check_charges, "does not state credit_micros")
+
 
 class FalsifiedChangeRecordTest(unittest.TestCase):
     @classmethod
@@ -165,6 +186,14 @@ class FalsifiedChangeRecordTest(unittest.TestCase):
     def test_race_without_a_winner(self):
         self.documents["old"]["state"] = "scheduled"
         self.assert_violation(change_promises.check_losers, "has no winner")
+
+    def test_room_that_is_sold_during_a_replacement(self):
+        winner = self.calls["winner"]
+        instant_s = (winner.sent_s + winner.received_s) / 2
+        document = self.documents["sibling"] | {"reservation_id": "a/jelvane/racer", "mbps": 1}
+        put = replace(winner, reservation_id="a/jelvane/racer", received_s=instant_s, response=document)
+        self.record.calls += [put, replace(put, method="DELETE", sent_s=winner.received_s, response=None)]
+        self.assert_violation(promises.check_capacity, "link=ab has confirmed peak_mbps=10001")
 
     def test_lost_labels(self):
         del self.calls["winner"].response["labels"]
