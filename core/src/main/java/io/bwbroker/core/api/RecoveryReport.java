@@ -7,10 +7,15 @@ import java.util.Map;
  * How far a domain has recovered from a restore or a rollback.
  *
  * @param recoveredCount the commits and releases that the domain has ever taken from its neighbours
+ * @param resumedAtMs when the last suspension ended, or 0
  * @param conflicts the first of the authentic records that cannot be applied yet
  */
 public record RecoveryReport(
-        State state, long recoveredCount, Map<String, NeighbourState> neighbours, List<Conflict> conflicts) {
+        State state,
+        long recoveredCount,
+        long resumedAtMs,
+        Map<String, NeighbourState> neighbours,
+        List<Conflict> conflicts) {
     public enum State {
         SERVING,
         RECOVERING,

@@ -161,6 +161,7 @@ final class DomainRecovery {
         return new RecoveryReport(
                 recoveryState,
                 state.getHeader().getRecoveredCount(),
+                state.getHeader().getSuspendedUntilMs(),
                 neighbours,
                 scansByNeighbour.values().stream()
                         .flatMap(NeighbourScan::streamConflicts)

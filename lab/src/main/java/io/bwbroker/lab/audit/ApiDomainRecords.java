@@ -1,5 +1,6 @@
 package io.bwbroker.lab.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.ClusterManifest;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerClient;
@@ -10,8 +11,10 @@ import io.bwbroker.client.OperatorClient.Decision;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,26 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
     @Override
     public void forEachReservation(Consumer<Reservation> consumer) {
         customers.values().forEach(client -> client.list(ReservationFilter.ALL).forEach(consumer));
+    }
+
+    @Override
+    public Instant getLossEnd() {
+        JsonNode recovery;
+        try {
+            recovery = operator.call("GET", "/v1/domain/recovery", null);
+        } catch (RejectedException failure) {
+            if (failure.getStatusCode() != 404) {
+                throw failure;
+            }
+            // A node of an older release does not recover.
+            return Instant.MIN;
+        }
+        if (!recovery.path("state").asText().equals("serving")) {
+            return Instant.MAX;
+        }
+        return recovery.has("resumed_at")
+                ? Instant.parse(recovery.path("resumed_at").asText())
+                : Instant.MIN;
     }
 
     @Override

@@ -53,9 +53,10 @@ public final class Audit {
     private final ConfirmedLoadCheck confirmedLoad = new ConfirmedLoadCheck();
     private final Map<String, OriginRecord> firstRead = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> reservationIdsByDomain = new HashMap<>();
-    private final Queue<Evidence> suspects = new ConcurrentLinkedQueue<>();
+    private final Queue<Evidence> mismatches = new ConcurrentLinkedQueue<>();
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
+    private final LongAdder lostDecisionCount = new LongAdder();
 
     Audit(Map<String, ? extends DomainRecords> domains, Duration holdTimeout) {
         this.domains = domains;
@@ -95,7 +96,7 @@ public final class Audit {
             answerCount += new HistoryCheck(this::findFirstRead, violations, confirmedLoad).checkFile(file);
         }
         forEachDomain(domains.keySet(), PARALLEL_DOMAIN_COUNT, this::checkDomain);
-        recheckSuspects();
+        recheckMismatches();
         checkConfirmedLoad();
         forEachDomain(domains.keySet(), Math.max(domains.size(), 1), this::checkHolds);
         return new AuditReport(
@@ -105,6 +106,7 @@ public final class Audit {
                 countReservations(record -> record.progress() == Progress.PENDING),
                 chargeCount.sum(),
                 creditCount.sum(),
+                lostDecisionCount.sum(),
                 answerCount,
                 (System.nanoTime() - startNanos) / 1e9,
                 violations.getCounts(),
@@ -175,7 +177,8 @@ public final class Audit {
         List<Allocation> allocations = domain.listAllocations();
         List<Hold> holds = domain.listHolds();
         List<LinkCapacity> capacities = LinkCapacity.readCapacities(domain);
-        CapacityCheck.findViolations(domain, allocations, holds, capacities).forEach(violations::add);
+        CapacityCheck.findViolations(domain, allocations, holds, capacities, new ReplacedLoads(domains))
+                .forEach(violations::add);
         confirmedLoad.addCapacities(capacities);
         allocations.forEach(
                 allocation -> lookup.apply(allocation.reservationId()).addAllocation(allocation));
@@ -203,12 +206,17 @@ public final class Audit {
             lookup.apply(credit.reservationId()).addCredit(credit);
         });
 
+        long lossEndS = domain.getLossEnd().getEpochSecond();
         Instant now = Instant.now();
         for (Evidence subject : evidence.values()) {
             OriginRecord before = findFirstRead(subject.reservationId);
+            if (subject.lacksRefusalDecision(before) && before.createdAtS() <= lossEndS) {
+                subject.decisionLost = true;
+                lostDecisionCount.increment();
+            }
             if (before.progress() == Progress.PENDING
                     || !subject.findViolations(before, before, network, now).isEmpty()) {
-                suspects.add(subject);
+                mismatches.add(subject);
             }
         }
     }
@@ -226,11 +234,11 @@ public final class Audit {
         return secondRead;
     }
 
-    private void recheckSuspects() throws InterruptedException {
+    private void recheckMismatches() throws InterruptedException {
         Map<String, OriginRecord> secondRead = readOriginsAgain(
-                suspects.stream().map(subject -> subject.reservationId).collect(Collectors.toSet()));
+                mismatches.stream().map(subject -> subject.reservationId).collect(Collectors.toSet()));
         Instant now = Instant.now();
-        for (Evidence subject : suspects) {
+        for (Evidence subject : mismatches) {
             OriginRecord before = findFirstRead(subject.reservationId);
             OriginRecord after = secondRead.getOrDefault(subject.reservationId, OriginRecord.UNKNOWN);
             if (!after.progress().isAtLeast(before.progress())
@@ -252,10 +260,10 @@ public final class Audit {
 
     /** Reservations that are still not released after every other read were all confirmed at one instant. */
     private void checkConfirmedLoad() throws InterruptedException {
-        Set<String> suspectIds = confirmedLoad.listSuspectIds();
-        if (!suspectIds.isEmpty()) {
+        Set<String> overbookedIds = confirmedLoad.listOverbookedIds();
+        if (!overbookedIds.isEmpty()) {
             Map<String, OriginRecord> released = Maps.filterValues(
-                    readOriginsAgain(suspectIds), record -> record.progress().isAtLeast(Progress.RELEASING));
+                    readOriginsAgain(overbookedIds), record -> record.progress().isAtLeast(Progress.RELEASING));
             confirmedLoad.findViolations(released.keySet()).forEach(violations::add);
         }
     }

@@ -11,6 +11,7 @@ import java.util.Map;
  * The result of an audit that could read every domain.
  *
  * @param pendingCount reservations without a final outcome at their origin, whose records may be incomplete
+ * @param lostDecisionCount refusals whose decision a domain has lost in a restore or a rollback, which breaks no promise
  * @param historyAnswerCount the responses checked; 0 without a history
  * @param violations examples of each broken promise; {@code violationCounts} has the totals
  */
@@ -21,6 +22,7 @@ public record AuditReport(
         long pendingCount,
         long chargeCount,
         long creditCount,
+        long lostDecisionCount,
         long historyAnswerCount,
         double elapsedS,
         Map<Promise, Long> violationCounts,
@@ -56,6 +58,12 @@ public record AuditReport(
             violations.stream()
                     .filter(violation -> violation.promise() == promise)
                     .forEach(violation -> output.printf("      %s: %s%n", violation.subject(), violation.detail()));
+        }
+        if (lostDecisionCount > 0) {
+            output.printf(
+                    Locale.ROOT,
+                    "  note      a restore or a rollback has lost the decisions of %d refusals%n",
+                    lostDecisionCount);
         }
         output.flush();
     }

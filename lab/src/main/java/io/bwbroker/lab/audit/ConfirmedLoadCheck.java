@@ -59,7 +59,7 @@ final class ConfirmedLoadCheck {
     }
 
     /** Returns the IDs of the reservations on the link groups that appear to be overbooked. */
-    synchronized Set<String> listSuspectIds() {
+    synchronized Set<String> listOverbookedIds() {
         Set<String> reservationIds = new HashSet<>();
         for (Set<String> group : loadsByLinkGroup.keySet()) {
             Collection<Load> loads = collectLoads(group).values();

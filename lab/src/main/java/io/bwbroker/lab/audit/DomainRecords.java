@@ -23,6 +23,9 @@ interface DomainRecords {
 
     void forEachReservation(Consumer<Reservation> consumer);
 
+    /** Returns the time until which a restore or a rollback may have lost decisions, or {@link Instant#MIN}. */
+    Instant getLossEnd();
+
     List<LinkLoad> listLinks();
 
     List<MaintenanceWindow> listMaintenanceWindows();

@@ -9,6 +9,7 @@ import io.bwbroker.lab.audit.Violation.Promise;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class Evidence {
     final String reservationId;
     boolean admitted;
     boolean refused;
+    /** The refusal preceded the end of a recovery, which returns no decision without a charge. */
+    boolean decisionLost;
 
     private int allocationCount;
     private int chargeCount;
@@ -98,14 +101,22 @@ final class Evidence {
         if (before.outcome().confirmed() && hopIndex >= 0) {
             checkRequiredRecords(violations, before, after, now);
         }
-        Refusal refusal = before.outcome().refusal();
-        if (refusal != null
-                && domain.equals(refusal.domain())
-                && REASONS_WITH_DECISION.contains(refusal.reason())
-                && !refused) {
-            reportViolation(violations, Promise.DURABILITY, "has no decision for its " + refusal.reason() + " refusal");
+        if (lacksRefusalDecision(before) && !decisionLost) {
+            reportViolation(
+                    violations,
+                    Promise.DURABILITY,
+                    "has no decision for its "
+                            + Objects.requireNonNull(before.outcome().refusal()).reason() + " refusal");
         }
         return violations;
+    }
+
+    boolean lacksRefusalDecision(OriginRecord record) {
+        Refusal refusal = record.outcome().refusal();
+        return refusal != null
+                && domain.equals(refusal.domain())
+                && REASONS_WITH_DECISION.contains(refusal.reason())
+                && !refused;
     }
 
     private void checkAbsence(List<Violation> violations, OriginRecord after) {

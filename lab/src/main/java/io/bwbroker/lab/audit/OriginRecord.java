@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param creditsMicros by hop; {@link #ABSENT} before a release
  */
-record OriginRecord(Progress progress, boolean ended, Outcome outcome, ImmutableLongArray creditsMicros) {
+record OriginRecord(
+        Progress progress, boolean ended, Outcome outcome, ImmutableLongArray creditsMicros, long createdAtS) {
     /** Stands for an amount that the document omits. */
     static final long ABSENT = Long.MIN_VALUE;
 
@@ -28,7 +29,8 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
             Progress.UNKNOWN,
             false,
             new Outcome(false, new Route("", "", List.of(), List.of(), List.of()), 0, 0, 0, NO_AMOUNTS, ABSENT, null),
-            NO_AMOUNTS);
+            NO_AMOUNTS,
+            0);
 
     /** {@code domains} and {@code decisions} are by hop. */
     record Route(String source, String destination, List<String> links, List<String> domains, List<String> decisions) {
@@ -71,7 +73,8 @@ record OriginRecord(Progress progress, boolean ended, Outcome outcome, Immutable
                 progress,
                 "ended".equals(document.state()),
                 outcome,
-                progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS);
+                progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS,
+                document.createdAt().getEpochSecond());
     }
 
     private static ImmutableLongArray collectAmounts(List<Hop> hops, Function<Hop, @Nullable Long> amount) {

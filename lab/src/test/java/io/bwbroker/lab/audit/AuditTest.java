@@ -25,12 +25,14 @@ import io.bwbroker.lab.audit.FakeDomain.Listing;
 import io.bwbroker.lab.audit.Violation.Promise;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class AuditTest {
@@ -247,8 +249,62 @@ class AuditTest {
         });
 
         assertThat(CapacityCheck.findViolations(
-                        transit, transit.listAllocations(), transit.listHolds(), LinkCapacity.readCapacities(transit)))
+                        transit,
+                        transit.listAllocations(),
+                        transit.listHolds(),
+                        LinkCapacity.readCapacities(transit),
+                        new ReplacedLoads(Map.of())))
                 .isEmpty();
+    }
+
+    /** The reservations live and other fill the link. A hold shares only what it or its group replaces, and only once. */
+    @ParameterizedTest
+    @CsvSource({
+        "live, , 5000, , , 0, true",
+        "live, , 5001, , , 0, false",
+        "live, g, 1000, , g, 4000, true",
+        "live, g, 1000, other, g, 9000, true",
+        "live, g, 1000, other, g, 9001, false",
+        "live, g, 1000, , h, 1, false",
+        "live, , 5000, live, , 1, false"
+    })
+    void countsLoadThatHoldsShareWithReplacedAllocationsOnce(
+            String firstReplaces,
+            String firstGroupId,
+            long firstMbps,
+            String secondReplaces,
+            String secondGroupId,
+            long secondMbps,
+            boolean expectedClean)
+            throws InterruptedException {
+        FakeDomain transit = federation.transit;
+        federation.confirmReservation("other", START);
+        transit.holds.addAll(List.of(createHold("first", firstMbps), createHold("second", secondMbps)));
+        transit.runAfterRead(Listing.HOLDS, transit.holds::clear);
+        federation.origin.runAfterRead(Listing.RESERVATIONS, () -> {
+            federation.putDocument(createDocument("first", "pending", START)
+                    .put("replaces", firstReplaces)
+                    .put("group_id", firstGroupId));
+            federation.putDocument(createDocument("second", "pending", START)
+                    .put("replaces", secondReplaces)
+                    .put("group_id", secondGroupId));
+        });
+
+        assertThat(federation.runAudit().violations())
+                .extracting(Violation::promise)
+                .isEqualTo(expectedClean ? List.of() : List.of(CAPACITY));
+    }
+
+    @Test
+    void countsMissingDecisionAsLostOnlyIfItPrecededARecovery() throws InterruptedException {
+        federation.transit.decisions.removeLast();
+        federation.transit.lossEnd = FakeFederation.CREATED_AT.minusSeconds(1);
+        assertThat(federation.runAudit().violationCounts()).containsOnlyKeys(DURABILITY);
+
+        federation.transit.lossEnd = FakeFederation.CREATED_AT.plusSeconds(1);
+        AuditReport report = federation.runAudit();
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.lostDecisionCount()).isOne();
     }
 
     @Test

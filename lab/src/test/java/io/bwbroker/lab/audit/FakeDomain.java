@@ -7,6 +7,7 @@ import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.OperatorClient.LinkLoad;
 import io.bwbroker.client.Reservation;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ final class FakeDomain implements DomainRecords {
     final List<Decision> decisions = new ArrayList<>();
     final List<LedgerEntry> charges = new ArrayList<>();
     final List<LedgerEntry> credits = new ArrayList<>();
+    Instant lossEnd = Instant.MIN;
 
     private final Directory directory;
     private final Map<Listing, Runnable> actions = new HashMap<>();
@@ -67,6 +69,11 @@ final class FakeDomain implements DomainRecords {
     @Override
     public void forEachReservation(Consumer<Reservation> consumer) {
         readListing(Listing.RESERVATIONS, List.copyOf(reservations.values())).forEach(consumer);
+    }
+
+    @Override
+    public Instant getLossEnd() {
+        return lossEnd;
     }
 
     @Override

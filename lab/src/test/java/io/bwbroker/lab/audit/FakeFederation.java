@@ -19,6 +19,7 @@ import java.util.Map;
 final class FakeFederation {
     static final String CUSTOMER = "jelvane";
     static final Instant START = Instant.parse("2100-03-06T19:45:00Z");
+    static final Instant CREATED_AT = Instant.parse("2027-01-01T00:00:00Z");
     static final Instant END = START.plusSeconds(3_600);
     static final long MBPS = 5_000;
 
@@ -58,6 +59,7 @@ final class FakeFederation {
                 .put("reservation_id", formatId(requestId))
                 .put("request_id", requestId)
                 .put("outcome", outcome)
+                .put("created_at", CREATED_AT.toString())
                 .put("source", "stadium")
                 .put("destination", "studio")
                 .put("mbps", (int) MBPS)

@@ -38,6 +38,9 @@ public record RecoveryRoutes(BrokerService broker) {
         return Response.createJson(200, json -> {
             json.writeStringField("state", formatName(report.state()));
             json.writeNumberField("recovered_count", report.recoveredCount());
+            if (report.resumedAtMs() > 0) {
+                Json.writeTimeMs(json, "resumed_at", report.resumedAtMs());
+            }
             Json.writeObjects(
                     json, "neighbours", List.copyOf(report.neighbours().entrySet()), (_, neighbour) -> {
                         json.writeStringField("domain", neighbour.getKey());
