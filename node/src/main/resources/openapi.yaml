@@ -1430,6 +1430,9 @@ components:
           type: integer
           format: int64
           description: The commits and releases that the domain has ever taken from its neighbours.
+        resumed_at:
+          $ref: "#/components/schemas/Time"
+          description: When the last suspension ended. Earlier decisions that led to no charge may be lost.
         neighbours: {type: array, items: {$ref: "#/components/schemas/RecoveryNeighbour"}}
         conflicts:
           type: array
@@ -1514,7 +1517,7 @@ components:
       description: What the reporter's own records show about its neighbour's conduct.
       required: [type, reporter, neighbour, count, reservations]
       properties:
-        type: {type: string, enum: [stalled_hold, pending_credit, late_charge, late_release]}
+        type: {type: string, enum: [stalled_hold, pending_credit, late_charge, late_release, claimed_disruption]}
         reporter: {type: string}
         neighbour: {type: string}
         count: {type: integer, format: int64}
@@ -1531,6 +1534,7 @@ components:
         delay_s: {type: integer, format: int64}
         mbps: {type: integer, format: int64, description: Of a stalled hold or a pending credit.}
         micros: {type: integer, format: int64, description: "The charge or credit on this border, otherwise."}
+        disruption: {$ref: "#/components/schemas/Disruption"}
     StatementSignature:
       type: object
       additionalProperties: false

@@ -69,7 +69,7 @@ public final class DisruptionDocuments {
                 "next", events.isEmpty() ? afterSeq : events.getLast().getSeq());
     }
 
-    static void writeDisruption(JsonGenerator json, Disruption disruption) throws IOException {
+    public static void writeDisruption(JsonGenerator json, Disruption disruption) throws IOException {
         boolean termination = Disruptions.isTermination(disruption);
         json.writeStringField("type", termination ? "termination" : "outage");
         json.writeStringField("domain", disruption.getDomain());

@@ -5,11 +5,19 @@ import static io.bwbroker.node.reconcile.ReconciliationException.checkMessage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Finding;
 import io.bwbroker.proto.reconcile.FindingList;
@@ -30,14 +38,16 @@ final class Findings {
     private static final int MAX_LIST_BYTES = MAX_FINDING_BYTES + 64;
 
     private final Border border;
+    private final LedgerSnapshot snapshot;
     private final long[] counts = new long[TYPE_COUNT];
     private final List<Finding> findings = new ArrayList<>();
 
-    Findings(Border border) {
+    Findings(Border border, LedgerSnapshot snapshot) {
         this.border = border;
+        this.snapshot = snapshot;
     }
 
-    /** The other two types can be honest after an outage, and leave nothing to be done. */
+    /** The other types can be honest after an outage, and leave nothing to be done. */
     static boolean hasFailure(FindingList list) {
         return list.getCountsCount() > 0
                 && (list.getCounts(Finding.Type.STALLED_HOLD_VALUE) > 0
@@ -55,12 +65,14 @@ final class Findings {
         checkMessage(
                 list.getCountsCount() == TYPE_COUNT
                         && list.getFindingsList().stream()
-                                .allMatch(finding -> Session.isValidReservationId(finding.getReservationId())),
+                                .allMatch(finding -> Session.isValidReservationId(finding.getReservationId())
+                                        && (!finding.hasDisruption()
+                                                || SignalValidator.isValidDisruption(finding.getDisruption()))),
                 "the findings are malformed");
         return list;
     }
 
-    void examineUnfinished(LedgerSnapshot snapshot) {
+    void examineUnfinished() {
         StoreSnapshot rows = snapshot.rows();
         long nowS = snapshot.timeMs() / 1000;
         rows.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
@@ -89,10 +101,51 @@ final class Findings {
         long commitDelayS = localEntry.getTimeMs() / 1000 - localEntry.getBillingTimeS();
         long releaseDelayS = entry.getBillingTimeS() - localEntry.getBillingTimeS();
         if (!Border.isCredit(entry.getAccount()) && !localIsUpstream && commitDelayS > MAX_COMMIT_DELAY.toSeconds()) {
-            addFinding(Finding.Type.LATE_CHARGE, entry, commitDelayS);
+            addFinding(createFinding(Finding.Type.LATE_CHARGE, entry, commitDelayS));
         } else if (releaseDelayS > 0) {
-            addFinding(Finding.Type.LATE_RELEASE, entry, releaseDelayS);
+            addFinding(createFinding(Finding.Type.LATE_RELEASE, entry, releaseDelayS));
         }
+        if (!localEntry.getDisruptedAttempt().isEmpty()) {
+            examineDisruptions(entry, localEntry.getDisruptedAttempt(), localIsUpstream);
+        }
+    }
+
+    /** A claim belongs to the border toward the domain that it blames. One that blames this domain has come from upstream. */
+    private void examineDisruptions(BorderEntry credit, ByteString attempt, boolean localIsUpstream) {
+        Segment segment =
+                Objects.requireNonNull(snapshot.rows().get(Table.SEGMENT.createKey(attempt), Segment.parser()));
+        Allocation allocation = segment.getHold().getAllocation();
+        LocalAttempt local = LocalAttempt.parseStored(attempt, border.getLocalId());
+        List<String> domainIds = local.attempt().getDomainsList();
+        segment.getDisruptionsList().stream()
+                .filter(claim -> Disruptions.overlaps(claim, allocation.getStartS(), allocation.getEndS())
+                        && localIsUpstream == (domainIds.indexOf(claim.getDomain()) > local.index())
+                        && !isOwnDeclaration(claim, credit.getReservationId()))
+                .min(Comparator.comparingLong(Disruption::getStartS))
+                .ifPresent(claim -> addFinding(createFinding(
+                                Finding.Type.CLAIMED_DISRUPTION,
+                                credit,
+                                Math.max(0, segment.getReleasedAtS() - claim.getStartS()))
+                        .setDisruption(claim.toBuilder().clearReason())));
+    }
+
+    /** Returns whether this domain has a record of {@code claim} that covers its whole interval. */
+    private boolean isOwnDeclaration(Disruption claim, String reservationId) {
+        if (!claim.getDomain().equals(border.getLocalId())) {
+            return false;
+        }
+        if (Disruptions.isTermination(claim)) {
+            Termination termination = snapshot.rows()
+                    .get(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
+            return termination != null && termination.getDisruption().getStartS() <= claim.getStartS();
+        }
+        ConfigChangeEntry entry =
+                snapshot.rows().get(Table.CONFIG_CHANGE.createKey(claim.getSerial()), ConfigChangeEntry.parser());
+        Outage outage =
+                entry == null ? Outage.getDefaultInstance() : entry.getChange().getPutOutage();
+        return outage.getLink().equals(claim.getLink())
+                && outage.getStartS() <= claim.getStartS()
+                && claim.getEndS() <= outage.getEndS();
     }
 
     FindingList createList() {
@@ -113,12 +166,12 @@ final class Findings {
                 .setMbps(hold.getAllocation().getMbps()));
     }
 
-    private void addFinding(Finding.Type type, BorderEntry entry, long delayS) {
-        addFinding(Finding.newBuilder()
+    private static Finding.Builder createFinding(Finding.Type type, BorderEntry entry, long delayS) {
+        return Finding.newBuilder()
                 .setType(type)
                 .setReservationId(entry.getReservationId())
                 .setDelayS(delayS)
-                .setMicros(entry.getMicros()));
+                .setMicros(entry.getMicros());
     }
 
     private void addFinding(Finding.Builder finding) {

@@ -61,8 +61,8 @@ record Session(LocalDomain domain, Border border, Channel channel) {
 
     private Statement compareLedgers(LedgerSnapshot snapshot) {
         BucketDigests digests = new BucketDigests();
-        Findings findings = new Findings(border);
-        findings.examineUnfinished(snapshot);
+        Findings findings = new Findings(border, snapshot);
+        findings.examineUnfinished();
         LedgerPosition position = border.scanEntries(snapshot, LedgerPosition.START, (entry, localEntry) -> {
             digests.addEntry(entry);
             findings.examineEntry(entry, localEntry);

@@ -1,6 +1,7 @@
 package io.bwbroker.node.reconcile;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.node.documents.DisruptionDocuments;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.Finding;
@@ -94,6 +95,11 @@ final class StatementDocuments {
             json.writeNumberField("mbps", finding.getMbps());
         } else {
             json.writeNumberField("micros", finding.getMicros());
+        }
+        if (finding.hasDisruption()) {
+            json.writeObjectFieldStart("disruption");
+            DisruptionDocuments.writeDisruption(json, finding.getDisruption());
+            json.writeEndObject();
         }
     }
 

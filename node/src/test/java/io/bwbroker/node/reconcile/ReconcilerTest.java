@@ -15,6 +15,7 @@ import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.security.Signatures;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.reconcile.Account;
@@ -232,6 +233,60 @@ class ReconcilerTest {
                 .containsExactly(createFinding(Finding.Type.LATE_CHARGE, 900)
                         .setMicros(1100)
                         .build());
+    }
+
+    /** a adds a disruption to its RELEASE, and blames itself, b or c. */
+    @ParameterizedTest
+    @CsvSource({"a, site-a, a", "b, b-c, a", "b, '', a", "c, site-c, c"})
+    void falseDisruptionIsAFinding(String blamedId, String linkId, String expectedNeighbourId) throws IOException {
+        Disruption claim = Disruption.newBuilder()
+                .setDomain(blamedId)
+                .setLink(linkId)
+                .setSerial(1)
+                .setStartS(TestFederation.START_S)
+                .setEndS(TestFederation.START_S + 3600)
+                .build();
+        reserve("stalled", "a", "c");
+        federation.signalLoss = (receiverId, signal) -> {
+            boolean honest = signal.getType() == Signal.Type.RELEASE && signal.getDisruptionsCount() == 0;
+            if (honest) {
+                federation.deliverSignal(
+                        "a",
+                        receiverId,
+                        signal.toBuilder().addDisruptions(claim).build());
+            }
+            return honest;
+        };
+        federation.clockOffsetMs = 900_000;
+        federation.release(CUSTOMER, "stalled", "a");
+        awaitEntry("a", Table.CREDIT, 1);
+
+        for (String neighbourId : List.of("a", "c")) {
+            Statement statement = federation.reconcile("b", neighbourId);
+            assertThat(Statements.isAgreed(statement)).isTrue();
+            assertThat(statement.getInitiatorFindings().getFindingsList())
+                    .hasSize(neighbourId.equals(expectedNeighbourId) ? 1 : 0)
+                    .allSatisfy(finding -> assertThat(
+                                    finding.toBuilder().clearMicros().build())
+                            .isEqualTo(createFinding(Finding.Type.CLAIMED_DISRUPTION, 900)
+                                    .setDisruption(claim)
+                                    .build()));
+        }
+    }
+
+    @Test
+    void terminationIsAFindingOnlyOfTheOtherDomains() throws IOException {
+        reserve("stalled", "a", "b");
+        federation.execute(
+                () -> federation.getDomain("b").broker.terminate("operator", "a/jelvane/stalled", "unpaid", _ -> {}));
+        awaitEntry("a", Table.CREDIT, 1);
+
+        Statement statement = federation.reconcile("a", "b");
+
+        assertThat(statement.getResponderFindings().getFindingsList()).isEmpty();
+        assertThat(statement.getInitiatorFindings().getFindingsList())
+                .extracting(finding -> finding.getDisruption().getDomain())
+                .containsExactly("b");
     }
 
     private static Finding.Builder createFinding(Finding.Type type, long delayS) {

@@ -82,21 +82,35 @@ final class ReconcileReport {
             case "pending_credit" -> "releases that it has not acknowledged";
             case "late_charge" -> "commits long after their billing time, as after an outage or a restore";
             case "late_release" -> "releases that it has dated later than it was asked to, as after an outage";
+            case "claimed_disruption" ->
+                "credits beyond the refund tiers, for disruptions that it has reported or relayed";
             default -> type;
         };
         output.println(Formats.escapeControlCharacters(finding.path("reporter").asText() + " reports of "
                 + finding.path("neighbour").asText() + ": " + description + " ("
                 + finding.path("count").asLong() + "):"));
-        TextTable table = new TextTable("RESERVATION", "DELAY", "VALUE");
+        boolean hasClaims = type.equals("claimed_disruption");
+        TextTable table = new TextTable("RESERVATION", hasClaims ? "CLAIM" : "DELAY", "VALUE");
         for (JsonNode reservation : finding.path("reservations")) {
             table.addRow(
                     reservation.path("reservation_id").asText(),
-                    reservation.path("delay_s").asLong() + " s",
+                    hasClaims
+                            ? formatClaim(reservation.path("disruption"))
+                            : reservation.path("delay_s").asLong() + " s",
                     reservation.has("mbps")
                             ? reservation.path("mbps").asLong() + " Mbps"
                             : Formats.formatMoney(reservation.path("micros").asLong(), currency));
         }
         table.print(output, "  ");
+    }
+
+    private static String formatClaim(JsonNode disruption) {
+        return disruption.path("domain").asText() + ": "
+                + (disruption.has("link")
+                        ? "outage of " + disruption.path("link").asText()
+                        : "termination")
+                + " from " + disruption.path("start").asText()
+                + (disruption.has("end") ? " to " + disruption.path("end").asText() : "");
     }
 
     private static String formatParty(JsonNode party, String currency) {

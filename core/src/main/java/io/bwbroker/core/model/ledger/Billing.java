@@ -70,7 +70,7 @@ public final class Billing {
     /** Returns {@code segment} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
     public static Segment addDisruptionCredits(Segment segment, List<Offer> offers, long releasedAtS) {
         Allocation allocation = segment.getHold().getAllocation();
-        return Disruptions.affectInterval(segment.getDisruptionsList(), allocation.getStartS(), allocation.getEndS())
+        return isDisrupted(segment)
                 ? segment.toBuilder()
                         .clearExtraCreditsMicros()
                         .addAllExtraCreditsMicros(Lists.transform(
@@ -102,6 +102,11 @@ public final class Billing {
                 .multiply(BigInteger.valueOf(getRefundPercent(offer, allocation, releasedAtS)))
                 .min(BigInteger.valueOf(offer.getUsageMicros() - offer.getCarriedMicros())
                         .multiply(BigInteger.valueOf(100)));
+    }
+
+    private static boolean isDisrupted(Segment segment) {
+        Allocation allocation = segment.getHold().getAllocation();
+        return Disruptions.affectInterval(segment.getDisruptionsList(), allocation.getStartS(), allocation.getEndS());
     }
 
     private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {
@@ -167,6 +172,9 @@ public final class Billing {
                 .setBillingTimeS(segment.getReleasedAtS());
         if (segment.getDownstreamReleasedAtSCount() > 0) {
             credit.setDownstreamBillingTimeS(segment.getDownstreamReleasedAtS(0));
+        }
+        if (isDisrupted(segment)) {
+            credit.setDisruptedAttempt(segment.getHold().getAttempt());
         }
         return credit.build();
     }
