@@ -106,6 +106,11 @@ class BookingTest(ClusterTestCase):
         [result] = self.book_row(0, "stadium-c,studio,1,no")
         self.assertEqual(result["reservation_id"], f"c/jelvane/{self.request_id}")
 
+    def test_superscript_is_no_digit(self):
+        sheet_file = self.write_sheet(f"{self.request_id},stadium-c,studio,6\u00b2,no")
+        self.assertIn("gbps", self.assert_command(2, "book", sheet_file))
+        self.assert_unknown_at("c")
+
     def test_released_row_is_not_confirmed(self):
         self.book_row(0, "stadium-b,studio,1,no")
         self.assert_call(200, "DELETE", self.request_id)

@@ -141,6 +141,9 @@ class IndependentClusterTest(unittest.TestCase):
         self.cluster.start_nodes()
         assert_exit_codes(1)
 
+        self.assertEqual(self.cluster.domains["a"].call_until_final("PUT", "over", body | {"mbps": 9001}).status, 201)
+        self.assertRegex(self.cluster.run_command("audit").stdout, r"VIOLATED +no link is overbooked")
+
     def test_small_preset(self):
         result = self.cluster.run_up_command(preset="small")
         self.assertEqual(result.returncode, 0, result.stdout)

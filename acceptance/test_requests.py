@@ -20,6 +20,19 @@ class RequestTest(ClusterTestCase):
     file_format = "yaml"
     default_sites = ("site-a", "site-c")
 
+    def test_release_with_a_parameter_or_a_body_releases_nothing(self):
+        reservation = self.assert_confirmed()
+        path = f"/v1/reservations/{reservation['request_id']}"
+        for query, body in (("?dry_run=true", None), ("", {"mbps": 500})):
+            self.assert_problem(self.origin.send_request("DELETE", path + query, self.token, body), 400)
+        self.assertEqual(self.assert_call(200, "GET", reservation["request_id"]), reservation)
+
+    def test_allocations_are_filtered_by_link(self):
+        self.assert_confirmed()
+        self.assert_confirmed(source="second-a")
+        expected = [line for line in self.origin.read_listing("allocations") if "second-a" in line["links"]]
+        self.assertEqual(self.origin.read_listing("allocations?link=second-a"), expected)
+
     def test_request_id_syntax(self):
         for request_id in ("0", "A.b_c:d-9", "x" * 128):
             reservation = self.assert_call(201, "PUT", request_id, self.create_body())
