@@ -23,7 +23,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,8 +36,9 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         scope = CommandLine.ScopeType.INHERIT,
-        description = "Reserves bandwidth end to end across independently run networks.",
-        subcommands = {
+        description = "Reserves bandwidth end to end across independently run networks.")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             NodeCommand.class,
             CarrierCommand.class,
             ReserveCommand.class,
@@ -49,23 +52,38 @@ import picocli.CommandLine.Command;
             BookCommand.class,
             StatementCommand.class,
             ConsoleCommand.class,
-            ReconcileCommand.class,
-            AutoComplete.GenerateCompletion.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            ReconcileCommand.class);
+    /** These need all other commands. */
+    private static final List<Class<?>> HELP_COMMANDS =
+            List.of(AutoComplete.GenerateCompletion.class, CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(executeCommand(List.of(), arguments));
+    }
+
+    /** Builds only the subcommand that {@code arguments} name, since reflecting on all of them takes most of a short command's time. */
+    public static int executeCommand(List<Class<?>> extraCommands, String[] arguments) {
+        return Stream.concat(COMMANDS.stream(), extraCommands.stream())
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .findFirst()
+                .map(command -> buildCommandLine(List.of(command)))
+                .orElseGet(() -> createCommandLine(extraCommands))
+                .execute(arguments);
     }
 
     /** Returns the command with its error handling, and with {@code extraCommands} as further subcommands. */
-    public static CommandLine createCommandLine(Class<?>... extraCommands) {
+    public static CommandLine createCommandLine(List<Class<?>> extraCommands) {
+        return buildCommandLine(Stream.of(COMMANDS, extraCommands, HELP_COMMANDS)
+                .flatMap(List::stream)
+                .toList());
+    }
+
+    private static CommandLine buildCommandLine(List<Class<?>> commands) {
         CommandLine commandLine = new CommandLine(new Main());
-        for (Class<?> command : extraCommands) {
-            commandLine.addSubcommand(command);
-        }
+        commands.forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
