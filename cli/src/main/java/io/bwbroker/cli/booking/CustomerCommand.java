@@ -8,6 +8,8 @@ import io.bwbroker.client.FederationClient.OriginResults;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -21,9 +23,6 @@ import picocli.CommandLine.Spec;
 /** The options and steps that the commands about a customer's reservations share. */
 abstract class CustomerCommand implements Callable<Integer> {
     static final String REFERENCE_DESCRIPTION = "A request ID, or ORIGIN/CUSTOMER/REQUEST_ID to ask only that origin.";
-
-    /** Names a reservation at its origin. */
-    record Reference(String origin, String requestId) {}
 
     interface Parser<T> {
         T parse(String text) throws InvalidValueException;
@@ -94,11 +93,20 @@ abstract class CustomerCommand implements Callable<Integer> {
         }
     }
 
+    /** Returns the zone in which times are printed. */
+    ZoneId getZone() {
+        return ZoneOffset.UTC;
+    }
+
+    final ReservationPrinter createPrinter(FederationClient federation, PrintWriter output) {
+        return new ReservationPrinter(output, federation.getDirectory().currency(), getZone());
+    }
+
     final void printReservations(FederationClient federation, Stream<Reservation> reservations, PrintWriter output) {
         if (json) {
             reservations.forEach(reservation -> output.println(Json.write(reservation)));
         } else {
-            new ReservationPrinter(output, federation.getDirectory().currency()).printTable(reservations);
+            createPrinter(federation, output).printTable(reservations);
         }
     }
 
@@ -107,7 +115,7 @@ abstract class CustomerCommand implements Callable<Integer> {
         if (json) {
             output.println(Json.write(reservation));
         } else {
-            new ReservationPrinter(output, federation.getDirectory().currency()).print(reservation);
+            createPrinter(federation, output).print(reservation);
         }
         return switch (reservation.outcome()) {
             case CONFIRMED -> 0;

@@ -7,9 +7,9 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,9 +26,6 @@ import picocli.CommandLine.Parameters;
         name = "extend",
         description = "Extends all feeds with a label, or none of an origin. Exits 1 if one is refused.")
 public final class ExtendCommand extends CustomerCommand {
-    /** An origin accepts a start up to 15 minutes in the past. */
-    private static final Duration MAX_END_AGE = Duration.ofMinutes(15);
-
     @Parameters(
             paramLabel = "NAME",
             description = "Each extension gets the ID FEED:NAME. Repeating it books nothing twice.")
@@ -42,6 +39,11 @@ public final class ExtendCommand extends CustomerCommand {
 
     @Override
     int run(FederationClient federation, PrintWriter output) {
+        if (!Identifiers.isValidRequestId(name)) {
+            throw new CommandException(
+                    "NAME becomes part of request IDs, so it must be ASCII letters, digits and . _ : -, but is '" + name
+                            + "'");
+        }
         Duration extraTime = parseOption("--duration", duration, Quantities::parseDuration);
         List<Reservation> extensions = labelOptions.requireMatches(federation).stream()
                 .collect(Collectors.groupingBy(Reservation::getOrigin, TreeMap::new, Collectors.toList()))
@@ -49,6 +51,7 @@ public final class ExtendCommand extends CustomerCommand {
                 .stream()
                 .flatMap(origin ->
                         extendFeeds(federation.getClient(origin.getKey()), origin.getValue(), extraTime).stream())
+                .sorted(Comparator.comparing(Reservation::reservationId))
                 .toList();
         if (extensions.isEmpty()) {
             throw new CommandException("every feed with that label is refused, released, or ended over 15 minutes ago");
@@ -61,9 +64,14 @@ public final class ExtendCommand extends CustomerCommand {
             extensions.stream()
                     .map(Reservation::refusal)
                     .filter(Objects::nonNull)
+                    .filter(refusal -> !GroupRequests.isCausedBySibling(refusal))
                     .map(ReservationPrinter::describeRefusal)
                     .distinct()
                     .forEach(refusal -> output.println(Formats.escapeControlCharacters("Refused: " + refusal)));
+            if (!extensions.stream().allMatch(Reservation::isConfirmed)) {
+                output.println(
+                        "A refusal is final for its NAME. Try a shorter --duration, or fewer feeds, under another one.");
+            }
         }
         return extensions.stream().allMatch(Reservation::isBooked) ? 0 : 1;
     }
@@ -72,19 +80,11 @@ public final class ExtendCommand extends CustomerCommand {
     private List<Reservation> extendFeeds(BrokerClient origin, List<Reservation> matches, Duration extraTime) {
         Map<String, Reservation> matchesById =
                 matches.stream().collect(Collectors.toMap(Reservation::requestId, match -> match));
-        Lineage lineage = new Lineage(id -> matchesById.containsKey(id)
-                ? matchesById.get(id)
-                : origin.get(id).orElse(null));
-        Instant earliestEnd = Instant.now().minus(MAX_END_AGE);
-        Map<String, Reservation> latestByExtensionId = new TreeMap<>();
-        matches.stream()
-                .filter(match -> match.isBooked() && match.end().isAfter(earliestEnd))
-                .sorted(Comparator.comparing(Reservation::end))
-                .forEach(match ->
-                        latestByExtensionId.put(Lineage.createRelatedId(lineage.findRootId(match), name), match));
+        Lineage lineage = Lineage.fetchFrom(origin, matches);
         List<Reservation> extensions = new ArrayList<>();
         Map<String, ReservationRequest> requestsById = new TreeMap<>();
-        latestByExtensionId.forEach((extensionId, latest) -> {
+        lineage.findExtensibleParts(matches).forEach((rootId, latest) -> {
+            String extensionId = Lineage.createRelatedId(rootId, name);
             Reservation earlier = matchesById.get(extensionId);
             if (earlier == null) {
                 requestsById.put(

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Refusal;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.util.List;
@@ -9,6 +10,11 @@ import java.util.Map;
 /** Sends requests that must all be confirmed or all be refused. */
 public final class GroupRequests {
     private GroupRequests() {}
+
+    /** Returns whether a member has {@code refusal} only because another member of its group was refused. */
+    public static boolean isCausedBySibling(Refusal refusal) {
+        return refusal.reason().equals("policy") && "group".equals(refusal.rule());
+    }
 
     /** The group ID derives from the request IDs, so repeating the call books nothing twice. */
     public static List<Reservation> reserveAll(BrokerClient origin, Map<String, ReservationRequest> requestsById) {

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
@@ -33,15 +34,18 @@ public final class LabelOptions {
         return valuesByName;
     }
 
-    /** Returns the reservations that match {@code filter} and have every label. */
+    /** Returns the reservations that match {@code filter} and have every label. A name may be a column's heading. */
     public Stream<Reservation> listMatches(BrokerClient origin, ReservationFilter filter) {
         Set<Map.Entry<String, String>> expected = parseLabels().entrySet();
         ReservationFilter originFilter = expected.stream()
+                .filter(label -> label.getKey().equals(Labels.normalizeName(label.getKey())))
                 .findFirst()
                 .map(label -> filter.withLabel(label.getKey(), label.getValue()))
                 .orElse(filter);
         return origin.list(originFilter)
-                .filter(reservation -> reservation.labels().entrySet().containsAll(expected));
+                .filter(reservation -> expected.stream()
+                        .allMatch(label ->
+                                label.getValue().equals(Labels.findValue(reservation.labels(), label.getKey()))));
     }
 
     /** Returns the matches at every origin, and throws if there is none. */

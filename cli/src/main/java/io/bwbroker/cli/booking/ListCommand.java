@@ -5,6 +5,7 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import java.io.PrintWriter;
+import java.time.ZoneId;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +40,11 @@ public final class ListCommand extends CustomerCommand {
 
     @Mixin
     private LabelOptions labelOptions = new LabelOptions();
+
+    @Override
+    ZoneId getZone() {
+        return timeOptions.getZone();
+    }
 
     @Override
     int run(FederationClient federation, PrintWriter output) {

@@ -16,7 +16,7 @@ public final class QuoteCommand extends RequestCommand {
         if (json) {
             output.println(Json.write(quote));
         } else {
-            new ReservationPrinter(output, federation.getDirectory().currency()).print(quote);
+            createPrinter(federation, output).print(quote);
         }
         return quote.available() ? 0 : 1;
     }

@@ -4,7 +4,6 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.BrokerClient;
-import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
@@ -12,12 +11,7 @@ import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,8 +23,6 @@ import picocli.CommandLine.Parameters;
         name = "release",
         description = "Releases the rest of a reservation, or of all with a label, and shows the credits.")
 public final class ReleaseCommand extends CustomerCommand {
-    private static final int MAX_CONCURRENT_CALLS = 256;
-
     @Parameters(paramLabel = "ID", arity = "0..1", description = REFERENCE_DESCRIPTION)
     private @Nullable String id;
 
@@ -45,33 +37,24 @@ public final class ReleaseCommand extends CustomerCommand {
         if ((id == null) == labelOptions.parseLabels().isEmpty()) {
             throw new CommandException("exactly one of ID and --label is required");
         }
-        List<Reference> references = id != null
-                ? List.of(resolveReference(federation, id))
-                : labelOptions.requireMatches(federation).stream()
-                        .filter(match -> match.outcome() != Reservation.Outcome.REFUSED
-                                && !"released".equals(match.state())
-                                && !"ended".equals(match.state()))
-                        .map(match -> new Reference(match.getOrigin(), match.requestId()))
-                        .toList();
+        Releases releases = id != null
+                ? new Releases(federation, List.of(resolveReference(federation, id)))
+                : Releases.selectUnfinished(federation, labelOptions.requireMatches(federation));
         if (dryRun) {
-            printRefunds(federation, references, output);
+            printRefunds(federation, releases, output);
             return 0;
         }
         return id != null
-                ? releaseOne(federation, references.getFirst(), output)
-                : releaseAll(federation, references, output);
+                ? releaseOne(federation, releases.references().getFirst(), output)
+                : releaseAll(federation, releases, output);
     }
 
-    private void printRefunds(FederationClient federation, List<Reference> references, PrintWriter output) {
-        List<Refund> refunds = references.stream()
-                .gather(Gatherers.mapConcurrent(
-                        MAX_CONCURRENT_CALLS,
-                        reference -> federation.getClient(reference.origin()).getRefund(reference.requestId())))
-                .toList();
+    private void printRefunds(FederationClient federation, Releases releases, PrintWriter output) {
+        List<Refund> refunds = releases.fetchRefunds();
         String currency = federation.getDirectory().currency();
         TextTable table = new TextTable("request ID", "refund");
         for (int index = 0; index < refunds.size(); index++) {
-            String requestId = references.get(index).requestId();
+            String requestId = releases.references().get(index).requestId();
             long creditMicros = refunds.get(index).creditMicros();
             table.addRow(requestId, Formats.formatMoney(creditMicros, currency));
             if (json) {
@@ -85,40 +68,22 @@ public final class ReleaseCommand extends CustomerCommand {
         }
     }
 
-    /** One failure does not stop the other releases. */
-    private int releaseAll(FederationClient federation, List<Reference> references, PrintWriter output) {
-        Queue<BrokerException> failures = new ConcurrentLinkedQueue<>();
-        List<Reservation> released = references.stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, reference -> {
-                    try {
-                        return Optional.of(
-                                federation.getClient(reference.origin()).release(reference.requestId()));
-                    } catch (BrokerException failure) {
-                        failures.add(failure);
-                        return Optional.<Reservation>empty();
-                    }
-                }))
-                .flatMap(Optional::stream)
-                .toList();
-        printReservations(federation, released.stream(), output);
+    private int releaseAll(FederationClient federation, Releases releases, PrintWriter output) {
+        Releases.Result result = releases.releaseAll();
+        printReservations(federation, result.released().stream(), output);
         if (!json) {
-            output.println("Released: " + released.size() + "; credit: "
+            output.println("Released: " + result.released().size() + "; credit: "
                     + Formats.formatTotal(
-                            released.stream().map(Reservation::creditMicros),
+                            result.released().stream().map(Reservation::creditMicros),
                             federation.getDirectory().currency()));
         }
-        Set<String> releasedIds = references.stream().map(Reference::requestId).collect(Collectors.toSet());
-        printRemainingIds(
-                released.stream()
-                        .flatMap(ReleaseCommand::streamRelatedIds)
-                        .filter(relatedId -> !releasedIds.contains(relatedId)),
-                output);
-        if (!failures.isEmpty()) {
+        printRemainingIds(result.remainingIds().stream(), output);
+        if (!result.errors().isEmpty()) {
             throw new CommandException("%d of %d releases are not complete; repeat this command. First cause: %s"
                     .formatted(
-                            failures.size(),
-                            references.size(),
-                            failures.element().getMessage()));
+                            result.errors().size(),
+                            releases.references().size(),
+                            result.errors().getFirst()));
         }
         return 0;
     }
@@ -126,18 +91,14 @@ public final class ReleaseCommand extends CustomerCommand {
     private int releaseOne(FederationClient federation, Reference reference, PrintWriter output) {
         BrokerClient origin = federation.getClient(reference.origin());
         Reservation reservation = origin.release(reference.requestId());
-        Reservation successor = new Lineage(requestId -> origin.get(requestId).orElse(null)).findSuccessor(reservation);
+        Reservation successor = Lineage.fetchFrom(origin, List.of()).findSuccessor(reservation);
         if (successor.isBooked()) {
             throw new CommandException("%s was replaced by %s, which stays booked; to cancel the feed, release that"
                     .formatted(reference.requestId(), successor.requestId()));
         }
         int exitCode = printReservation(federation, reservation, output);
-        printRemainingIds(streamRelatedIds(reservation), output);
+        printRemainingIds(Releases.streamRelatedIds(reservation), output);
         return exitCode;
-    }
-
-    private static Stream<String> streamRelatedIds(Reservation reservation) {
-        return Stream.concat(reservation.extensions().stream(), reservation.backups().stream());
     }
 
     private void printRemainingIds(Stream<String> requestIds, PrintWriter output) {

@@ -7,6 +7,7 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -71,6 +72,11 @@ abstract class RequestCommand extends CustomerCommand {
 
     /** Sends {@code request} to {@code origin}, and returns the exit code. */
     abstract int send(FederationClient federation, BrokerClient origin, ReservationRequest request, PrintWriter output);
+
+    @Override
+    ZoneId getZone() {
+        return timeOptions.getZone();
+    }
 
     @Override
     final int run(FederationClient federation, PrintWriter output) {

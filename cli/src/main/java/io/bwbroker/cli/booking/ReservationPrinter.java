@@ -16,6 +16,8 @@ import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,10 +33,14 @@ public final class ReservationPrinter {
     /** Matches an amount in a broker's message, such as {@code max_price_micros=5000000}. */
     private static final Pattern MICROS_VALUE = Pattern.compile("([a-z_]+)_micros=(\\d+)");
 
+    private static final Pattern MBPS_VALUE = Pattern.compile("\\b(\\d{1,18}) Mbps");
+
     private final PrintWriter output;
     private final String currency;
+    private final ZoneId zone;
 
-    public ReservationPrinter(PrintWriter output, String currency) {
+    public ReservationPrinter(PrintWriter output, String currency, ZoneId zone) {
+        this.zone = zone;
         this.output = output;
         this.currency = currency;
     }
@@ -50,13 +56,18 @@ public final class ReservationPrinter {
                 + (refusal.domain() == null ? "" : " in " + refusal.domain())
                 + (refusal.link() == null ? "" : " on link " + refusal.link())
                 + (refusal.rule() == null ? "" : " by rule " + refusal.rule())
-                + (refusal.detail() == null
-                        ? ""
-                        : ": "
-                                + MICROS_VALUE
-                                        .matcher(refusal.detail())
-                                        .replaceAll(match -> match.group(1).replace('_', ' ') + " "
-                                                + Formats.formatAmount(new BigInteger(match.group(2)))));
+                + (refusal.detail() == null ? "" : ": " + convertUnits(refusal.detail()));
+    }
+
+    /** Replaces the micros and Mbps in a broker's {@code text} with the units of the commands. */
+    private static String convertUnits(String text) {
+        String withAmounts = MICROS_VALUE
+                .matcher(text)
+                .replaceAll(match ->
+                        match.group(1).replace('_', ' ') + " " + Formats.formatAmount(new BigInteger(match.group(2))));
+        return MBPS_VALUE
+                .matcher(withAmounts)
+                .replaceAll(match -> formatGbps(Long.parseLong(match.group(1))) + " Gbps");
     }
 
     public void print(Reservation reservation) {
@@ -67,7 +78,7 @@ public final class ReservationPrinter {
                 "feed",
                 reservation.source() + " -> " + reservation.destination() + ", " + formatGbps(reservation.mbps())
                         + " Gbps");
-        printField("time", reservation.start() + " to " + reservation.end());
+        printField("time", formatTime(reservation.start()) + " to " + formatTime(reservation.end()));
         printField("extends", reservation.extendedRequestId());
         printField("backup of", reservation.diverseFrom());
         printField("replaces", reservation.replaces());
@@ -80,9 +91,11 @@ public final class ReservationPrinter {
                         ? null
                         : String.join(", ", reservation.leftBehind())
                                 + " (still booked as before; replace or release them)");
-        printList("extensions", reservation.extensions());
-        printList("backups", reservation.backups());
-        printField("released", reservation.releasedAt());
+        if (reservation.replacedBy() == null) {
+            printList("extensions", reservation.extensions());
+            printList("backups", reservation.backups());
+        }
+        printField("released", formatTime(reservation.releasedAt()));
         reservation.disruptions().forEach(disruption -> printField(disruption.type(), describeDisruption(disruption)));
         reservation.earlierRefusals().forEach(refusal -> printField("rerouted", describeRefusal(refusal)));
         printRoute(reservation.path(), reservation.refusal());
@@ -113,7 +126,7 @@ public final class ReservationPrinter {
     }
 
     /** Returns null unless {@code refusal} is for capacity and {@code origin} answers. */
-    public static @Nullable String findAlternatives(
+    public @Nullable String findAlternatives(
             BrokerClient origin, ReservationRequest request, @Nullable Refusal refusal) {
         if (refusal == null || !refusal.reason().equals("capacity")) {
             return null;
@@ -143,31 +156,32 @@ public final class ReservationPrinter {
             Long totalMicros = reservation.totalMicros();
             table.addRow(
                     reservation.reservationId(),
-                    describeStatus(reservation),
+                    reservation.replacedBy() != null ? "replaced" : describeStatus(reservation),
                     reservation.source(),
                     reservation.destination(),
                     formatGbps(reservation.mbps()),
-                    reservation.start(),
-                    reservation.end(),
+                    formatTime(reservation.start()),
+                    formatTime(reservation.end()),
                     totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
         });
         table.print(output, "");
     }
 
-    private static String describeDisruption(Reservation.Disruption disruption) {
+    private String describeDisruption(Reservation.Disruption disruption) {
         return "in " + disruption.domain() + (disruption.link() == null ? "" : " on link " + disruption.link())
-                + " from " + disruption.start() + (disruption.end() == null ? "" : " to " + disruption.end())
+                + " from " + formatTime(disruption.start())
+                + (disruption.end() == null ? "" : " to " + formatTime(disruption.end()))
                 + (disruption.reason() == null ? "" : ": " + disruption.reason());
     }
 
-    private static String describeAlternatives(Quote.Alternatives alternatives) {
+    private String describeAlternatives(Quote.Alternatives alternatives) {
         List<String> options = new ArrayList<>();
         if (alternatives.maxMbps() > 0) {
             options.add(formatGbps(alternatives.maxMbps()) + " Gbps at the same time");
         }
         Stream.of(alternatives.earlierStart(), alternatives.laterStart())
                 .filter(Objects::nonNull)
-                .forEach(start -> options.add("a start at " + start));
+                .forEach(start -> options.add("a start at " + formatTime(start)));
         return options.isEmpty() ? "no lower bandwidth or other start was found" : String.join(", or ", options);
     }
 
@@ -180,12 +194,16 @@ public final class ReservationPrinter {
                                 : " with " + Formats.formatDuration(Duration.ofSeconds(tier.minNoticeS())) + " notice"))
                 .toList();
         boolean complete = hop.refundTiers().stream().anyMatch(tier -> tier.minNoticeS() == 0);
-        return "%s: %s%s of the unused part of %s"
+        return "%s: %s%s of the unused part of %s%s"
                 .formatted(
                         hop.domain(),
                         String.join(", else ", tiers),
                         complete ? "" : ", else 0%",
-                        formatMoney(hop.refundableMicros()));
+                        formatMoney(hop.refundableMicros()),
+                        hop.carriedMicros() == null
+                                ? ""
+                                : "; " + formatMoney(hop.carriedMicros())
+                                        + " of it is carried over from the replaced reservation, and is never refunded");
     }
 
     private void printRoute(List<String> path, @Nullable Refusal refusal) {
@@ -225,6 +243,10 @@ public final class ReservationPrinter {
         if (value != null) {
             output.printf("  %-10s %s%n", name, escapeControlCharacters(value.toString()));
         }
+    }
+
+    private @Nullable String formatTime(@Nullable Instant time) {
+        return time == null ? null : Formats.formatTime(time, zone);
     }
 
     private @Nullable String formatMoney(@Nullable Long micros) {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -59,7 +60,7 @@ final class Demo {
         this.cluster = cluster;
         this.connection = new Connection(cluster.getDirectory().path(), null);
         this.output = output;
-        this.printer = new ReservationPrinter(output, federation.currency());
+        this.printer = new ReservationPrinter(output, federation.currency(), ZoneOffset.UTC);
     }
 
     /** Returns whether every step had its expected result. */

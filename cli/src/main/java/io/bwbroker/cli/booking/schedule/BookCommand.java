@@ -1,8 +1,10 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
+import io.bwbroker.cli.support.Futures;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TimeOptions;
@@ -17,8 +19,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,6 +67,12 @@ public final class BookCommand implements Callable<Integer> {
     @Option(names = "--sheet", paramLabel = "NAME", description = "The worksheet, if a workbook has several schedules.")
     private @Nullable String sheetName;
 
+    @Option(
+            names = "--column",
+            paramLabel = "NAME=HEADING",
+            description = "The heading of a column, such as source=Ground. May be repeated.")
+    private Map<String, String> headingsByName = new LinkedHashMap<>();
+
     @Option(names = "--dry-run", description = "Quote each row that is not booked yet, and book nothing.")
     private boolean dryRun;
 
@@ -96,14 +110,28 @@ public final class BookCommand implements Callable<Integer> {
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
             throw new CommandException("--decimal-separator must be '.' or ',', but is '" + decimalSeparator + "'");
         }
-        Table table = Table.read(file, sheetName);
-        if (table.rows().isEmpty()) {
-            throw new CommandException(file + " has no rows below its header");
-        }
+        Table table = Table.read(file, new Table.Options(sheetName, parseHeadings()));
         try (FederationClient federation = connection.openFederation()) {
+            // The connections open, and a plan's listing is read, while the rows are parsed.
+            CompletableFuture<Optional<ExistingBookings>> listing = CompletableFuture.supplyAsync(
+                    () -> {
+                        federation.listOrigins();
+                        return needsPlan() ? Optional.of(ExistingBookings.fetchAll(federation)) : Optional.empty();
+                    },
+                    Thread::startVirtualThread);
             RowErrors errors = new RowErrors();
             List<ScheduleRow> rows = parseRows(table, errors);
-            ExistingBookings existing = validateRows(rows, federation, errors);
+            ExistingBookings existing;
+            try {
+                Optional<ExistingBookings> allBookings = Futures.awaitResult(listing);
+                rows = ScheduleValidator.resolveSites(rows, federation.getDirectory());
+                ScheduleValidator.validate(rows, federation, Instant.now(), errors);
+                existing = allBookings.isPresent() ? allBookings.get() : ExistingBookings.fetch(rows, federation);
+                ScheduleValidator.validatePastRows(rows, existing, Instant.now(), errors);
+            } finally {
+                errors.listMessages().forEach(this::printNote);
+            }
+            checkErrors(errors, existing);
             String name = scheduleName != null
                     ? scheduleName
                     : ScheduleIdentity.findName(getFileStem(), rows, existing, federation);
@@ -111,14 +139,34 @@ public final class BookCommand implements Callable<Integer> {
         }
     }
 
+    private Map<Column, String> parseHeadings() {
+        Map<String, Column> columnsByName = Maps.uniqueIndex(List.of(Column.values()), Column::getOptionName);
+        Map<Column, String> headingsByColumn = new EnumMap<>(Column.class);
+        headingsByName.forEach((name, heading) -> {
+            Column column = columnsByName.get(name);
+            if (column == null) {
+                throw new CommandException("--column has the NAME '%s', which must be one of: %s"
+                        .formatted(name, String.join(", ", columnsByName.keySet())));
+            }
+            headingsByColumn.put(column, heading);
+        });
+        return headingsByColumn;
+    }
+
     private List<ScheduleRow> parseRows(Table table, RowErrors errors) {
         ScheduleParser parser = new ScheduleParser(table, timeOptions.createParser(), decimalSeparator, errors);
         List<ScheduleRow> rows = parser.parseRows();
+        if (rows.isEmpty() && errors.listMessages().isEmpty()) {
+            throw new CommandException(file + " has no rows below its header");
+        }
         LabelColumns labelColumns = new LabelColumns(table, parser.listIgnoredColumns(), groupHeading);
         if (groupHeading != null && !labelColumns.getNames().contains(Labels.normalizeName(groupHeading))) {
             throw new CommandException("--group-by must name a label column, but is '%s'; %s has: %s"
                     .formatted(groupHeading, file, labelColumns.getNames()));
         }
+        parser.listNoteRows()
+                .forEach(row -> printNote("row %d is no feed, and is skipped: %s"
+                        .formatted(row.number(), String.join(" ", row.cells()).strip())));
         if (!labelColumns.getNames().isEmpty()) {
             printNote("Labels: " + String.join(", ", labelColumns.getNames()));
         }
@@ -137,20 +185,19 @@ public final class BookCommand implements Callable<Integer> {
         return sync || groupHeading != null;
     }
 
+    private @Nullable String getGroupLabel() {
+        return groupHeading == null ? null : Labels.normalizeName(groupHeading);
+    }
+
+    private Path getResultsFile(String defaultSuffix) {
+        return resultsFile != null ? resultsFile : file.resolveSibling(getFileStem() + defaultSuffix);
+    }
+
     private String getFileStem() {
         return file.getFileName().toString().replaceFirst("(?i)\\.(csv|tsv|txt|xlsx|xlsm)$", "");
     }
 
-    /** Prints {@code errors} and its own, and throws if there is any. */
-    private ExistingBookings validateRows(List<ScheduleRow> rows, FederationClient federation, RowErrors errors) {
-        ExistingBookings existing;
-        try {
-            ScheduleValidator.validate(rows, federation, Instant.now(), errors);
-            existing = needsPlan() ? ExistingBookings.fetchAll(federation) : ExistingBookings.fetch(rows, federation);
-            ScheduleValidator.validatePastRows(rows, existing, Instant.now(), errors);
-        } finally {
-            errors.listMessages().forEach(this::printNote);
-        }
+    private void checkErrors(RowErrors errors, ExistingBookings existing) {
         int errorCount = errors.listMessages().size();
         if (errorCount > 0) {
             throw new CommandException("%s has %s %s; nothing was booked"
@@ -162,7 +209,6 @@ public final class BookCommand implements Callable<Integer> {
                             .formatted(String.join(", ", existing.getFailures().keySet())));
         }
         existing.getFailures().values().forEach(failure -> printNote("warning: " + failure.getMessage()));
-        return existing;
     }
 
     private void printNote(String text) {
@@ -171,9 +217,7 @@ public final class BookCommand implements Callable<Integer> {
 
     private int bookRows(List<ScheduleRow> rows, String name, FederationClient federation, ExistingBookings existing) {
         PrintWriter output = command.commandLine().getOut();
-        Path target = resultsFile != null
-                ? resultsFile
-                : file.resolveSibling(getFileStem() + (dryRun ? ".quotes.csv" : ".results.csv"));
+        Path target = getResultsFile(dryRun ? ".quotes.csv" : ".results.csv");
         // The file is opened first, so that nothing is booked if it cannot be written.
         try {
             checkWritable(target);
@@ -183,7 +227,7 @@ public final class BookCommand implements Callable<Integer> {
                     : bookNewRows(rows, federation, existing);
             BookingReport report =
                     new BookingReport(results, federation.getDirectory().currency());
-            report.printSummary(output);
+            report.printSummary(output, sync, getGroupLabel());
             printAlternatives(results, federation, existing);
             boolean complete = !sync || dryRun || executor.printCost(output);
             try (Writer resultsOutput = Files.newBufferedWriter(target)) {
@@ -202,8 +246,8 @@ public final class BookCommand implements Callable<Integer> {
     private List<BookingResult> bookNewRows(
             List<ScheduleRow> rows, FederationClient federation, ExistingBookings existing) {
         ProgressBar progress = new ProgressBar(command.commandLine().getErr(), rows.size());
-        List<BookingResult> results =
-                new ScheduleBooker(federation, existing, dryRun).bookRows(rows, progress::advance);
+        List<BookingResult> results = new ScheduleBooker(federation, existing, dryRun, timeOptions.getZone())
+                .bookRows(rows, progress::advance);
         progress.finish();
         return results;
     }
@@ -216,9 +260,18 @@ public final class BookCommand implements Callable<Integer> {
             PlanExecutor executor) {
         PrintWriter output = command.commandLine().getOut();
         BookingPlanner.Options options = new BookingPlanner.Options(
-                name, groupHeading == null ? null : Labels.normalizeName(groupHeading), sync);
+                name,
+                getGroupLabel(),
+                sync,
+                sync
+                                && existing.streamAll()
+                                        .anyMatch(reservation ->
+                                                !reservation.labels().containsKey(ScheduleIdentity.LABEL))
+                        ? EarlierResults.readReservationIds(getResultsFile(".results.csv"), rows)
+                        : Set.of(),
+                timeOptions.getZone());
         BookingPlan plan = new BookingPlanner(federation, existing, options).createPlan(rows);
-        PlanPreview preview = new PlanPreview(federation, existing, plan);
+        PlanPreview preview = new PlanPreview(federation, existing, plan, timeOptions.getZone());
         boolean needsConfirmation = sync && !confirmed && !dryRun && !plan.isEmpty();
         List<BookingResult> quotes = dryRun || needsConfirmation ? preview.fetchQuotes() : List.of();
         if (sync) {
@@ -230,7 +283,7 @@ public final class BookCommand implements Callable<Integer> {
         if (needsConfirmation) {
             requireConfirmation(output);
         }
-        return Stream.concat(plan.settledResults().stream(), (dryRun ? quotes : executor.applyPlan(plan)).stream())
+        return Stream.concat(plan.finalResults().stream(), (dryRun ? quotes : executor.applyPlan(plan)).stream())
                 .sorted(Comparator.<BookingResult>comparingLong(
                                 result -> result.row().number())
                         .thenComparing(BookingResult::requestId))
@@ -248,26 +301,37 @@ public final class BookCommand implements Callable<Integer> {
 
     private void printAlternatives(
             List<BookingResult> results, FederationClient federation, ExistingBookings existing) {
+        PrintWriter output = command.commandLine().getOut();
+        ReservationPrinter printer =
+                new ReservationPrinter(output, federation.getDirectory().currency(), timeOptions.getZone());
         results.stream()
-                .filter(result -> result.refusal() != null
-                        && result.refusal().reason().equals("capacity")
-                        && result.requestId().equals(result.row().requestId()))
+                .filter(result ->
+                        result.refusal() != null && result.refusal().reason().equals("capacity"))
                 .limit(MAX_ALTERNATIVES_COUNT)
                 .forEach(result -> {
-                    String origin = federation.findOrigin(result.row().source());
+                    ScheduleRow row = result.row();
+                    String origin = federation.findOrigin(row.source());
                     Reservation current = existing.find(origin, result.requestId());
-                    ReservationRequest request = result.row()
-                            .createRequest()
+                    boolean backup = result.requestId().equals(row.getBackupRequestId());
+                    ReservationRequest request = row.createRequest()
                             .replaces(current != null && current.isBooked() ? current.requestId() : null)
+                            .diverseFromPath(backup && current == null ? findPath(results, row.requestId()) : null)
                             .build();
-                    String alternatives = ReservationPrinter.findAlternatives(
-                            federation.getClient(origin), request, result.refusal());
+                    String alternatives =
+                            printer.findAlternatives(federation.getClient(origin), request, result.refusal());
                     if (alternatives != null) {
-                        command.commandLine()
-                                .getOut()
-                                .println("  row " + result.row().number() + " would fit: " + alternatives);
+                        output.println("  row %d%s would fit: %s"
+                                .formatted(row.number(), backup ? " (backup)" : "", alternatives));
                     }
                 });
+    }
+
+    private static @Nullable List<String> findPath(List<BookingResult> results, String feedId) {
+        return results.stream()
+                .filter(result -> result.requestId().equals(feedId) && result.isSuccessful())
+                .map(BookingResult::path)
+                .findFirst()
+                .orElse(null);
     }
 
     private void checkWritable(Path target) throws IOException {

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * The calls that make the bookings equal to a schedule.
  *
  * @param removals the releases of feeds that the schedule no longer has
- * @param settledResults the results of the feeds that need no call, or for which none is possible
+ * @param finalResults the results of the feeds that need no call, or for which none is possible
  */
 record BookingPlan(
-        List<Batch> batches, List<Reservation> removals, List<BookingResult> settledResults, List<String> notes) {
+        List<Batch> batches, List<Reservation> removals, List<BookingResult> finalResults, List<String> notes) {
     /**
      * A new reservation for the feed or extension {@code feedId} of {@code row}.
      *

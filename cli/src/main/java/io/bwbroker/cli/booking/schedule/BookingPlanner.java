@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.Maps;
+import io.bwbroker.cli.booking.Lineage;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Batch;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
@@ -10,6 +11,7 @@ import io.bwbroker.client.Group;
 import io.bwbroker.client.Reservation;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,8 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a schedule with all of a customer's reservations. It makes no call, and is used once. */
 final class BookingPlanner {
-    /** {@code groupLabel} names the label whose rows are booked whole. Without {@code sync}, the plan only adds. */
-    record Options(String scheduleName, @Nullable String groupLabel, boolean sync) {}
+    private static final int MAX_NAMED_COUNT = 10;
+
+    /**
+     * @param groupLabel names the label whose rows are booked whole
+     * @param sync without it, the plan only adds
+     * @param earlierIds the reservation IDs of the previous run, which belong to the schedule unless they have another one's label
+     * @param zone that of the times in messages
+     */
+    record Options(
+            String scheduleName, @Nullable String groupLabel, boolean sync, Set<String> earlierIds, ZoneId zone) {}
 
     private record BatchKey(String origin, boolean grouped, String name) {}
 
@@ -37,11 +47,13 @@ final class BookingPlanner {
     private final Set<String> rowIds = new HashSet<>();
     /** The booked reservations, by the reservation ID of their first ancestor. */
     private final Map<String, List<Reservation>> bookedByRoot;
+    /** The first ancestors of {@code options.earlierIds}. */
+    private final Set<String> earlierRoots;
     /** The keys of {@code bookedByRoot} that a row accounts for. */
     private final Set<String> claimedRoots = new HashSet<>();
 
     private final List<Reservation> removals = new ArrayList<>();
-    private final List<BookingResult> settledResults = new ArrayList<>();
+    private final List<BookingResult> finalResults = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
 
     BookingPlanner(FederationClient federation, ExistingBookings existing, Options options) {
@@ -50,6 +62,10 @@ final class BookingPlanner {
         this.options = options;
         this.bookedByRoot =
                 existing.streamAll().filter(Reservation::isBooked).collect(Collectors.groupingBy(this::findRoot));
+        this.earlierRoots = existing.streamAll()
+                .filter(reservation -> options.earlierIds().contains(reservation.reservationId()))
+                .map(this::findRoot)
+                .collect(Collectors.toSet());
     }
 
     BookingPlan createPlan(List<ScheduleRow> rows) {
@@ -78,8 +94,9 @@ final class BookingPlanner {
             });
             removals.sort(Comparator.comparing(Reservation::reservationId));
             noteOtherBackups(batches);
+            noteUnlabelledBookings();
         }
-        return new BookingPlan(batches, removals, settledResults, notes);
+        return new BookingPlan(batches, removals, finalResults, notes);
     }
 
     private BatchKey createKey(ScheduleRow row) {
@@ -89,7 +106,7 @@ final class BookingPlanner {
     }
 
     private Optional<Batch> planBatch(BatchKey key, List<ScheduleRow> rows) {
-        int firstResultIndex = settledResults.size();
+        int firstResultIndex = finalResults.size();
         List<Step> steps = new ArrayList<>();
         List<Step> laterSteps = new ArrayList<>();
         for (ScheduleRow row : rows) {
@@ -107,11 +124,11 @@ final class BookingPlanner {
                     .formatted(key.name(), steps.size(), Group.MAX_SIZE));
         }
         Batch batch = new Batch(key.origin(), steps, laterSteps);
-        Optional<BookingResult> failure = settledResults.subList(firstResultIndex, settledResults.size()).stream()
+        Optional<BookingResult> failure = finalResults.subList(firstResultIndex, finalResults.size()).stream()
                 .filter(result -> !result.isSuccessful())
                 .findFirst();
         failure.ifPresent(cause -> batch.streamSteps()
-                .forEach(step -> settledResults.add(BookingResult.of(
+                .forEach(step -> finalResults.add(BookingResult.of(
                         step.row(),
                         step.feedId(),
                         Outcome.SKIPPED,
@@ -137,7 +154,8 @@ final class BookingPlanner {
         if (!options.sync()
                 || !elsewhere.stream().allMatch(this::isOwned)
                 || (live.isEmpty() && !row.end().isAfter(now))) {
-            Optional<BookingResult> result = new RowComparison(row, origin, existing).findResult(feedId);
+            Optional<BookingResult> result =
+                    new RowComparison(row, origin, existing, options.zone()).findResult(feedId);
             if (result.isPresent()) {
                 return recordResult(result.get());
             }
@@ -152,25 +170,26 @@ final class BookingPlanner {
             return List.of(new Step(row, feedId, null, superseded, primaryId));
         }
         removals.addAll(superseded);
-        boolean sameValues = row.listDifferences(current).isEmpty()
+        boolean sameValues = row.listDifferences(current, options.zone()).isEmpty()
                 && (primaryId == null || existing.isBackupOf(current, primaryId));
         String owner = current.labels().getOrDefault(ScheduleIdentity.LABEL, options.scheduleName());
-        String obstacle = !owner.equals(options.scheduleName())
+        String conflictReason = !owner.equals(options.scheduleName())
                 ? "belongs to the schedule " + owner + "; sync that one, or give the row a new request_id"
                 : !isUnfinished(current) ? "has ended and cannot change; give the row a new request_id" : null;
-        if (sameValues && (obstacle != null || getSheetLabels(current.labels()).equals(getSheetLabels(row.labels())))) {
+        if (sameValues
+                && (conflictReason != null || getSheetLabels(current.labels()).equals(getSheetLabels(row.labels())))) {
             return recordResult(BookingResult.of(row, feedId, current));
         }
-        if (obstacle != null) {
+        if (conflictReason != null) {
             return recordResult(
-                    BookingResult.of(row, feedId, Outcome.CHANGED, current.reservationId() + " " + obstacle));
+                    BookingResult.of(row, feedId, Outcome.CHANGED, current.reservationId() + " " + conflictReason));
         }
         List<Step> steps = new ArrayList<>(List.of(new Step(row, feedId, current, List.of(), primaryId)));
         Duration shift = Duration.between(current.end(), row.end());
         streamUnfinishedParts(current)
                 .filter(part -> !part.equals(current) && !rowIds.contains(part.requestId()))
                 .forEach(extension -> {
-                    String extensionId = extension.requestId().replaceFirst(":r\\d+$", "");
+                    String extensionId = Lineage.removeRevision(extension.requestId());
                     ScheduleRow moved = new ScheduleRow(
                             row.number(),
                             extensionId,
@@ -188,7 +207,9 @@ final class BookingPlanner {
 
     private void planSurplusBackup(String origin, ScheduleRow row) {
         if (!options.sync()) {
-            new RowComparison(row, origin, existing).findSurplusBackup().ifPresent(settledResults::add);
+            new RowComparison(row, origin, existing, options.zone())
+                    .findSurplusBackup()
+                    .ifPresent(finalResults::add);
             return;
         }
         existing.streamLive(row.getBackupRequestId())
@@ -218,8 +239,32 @@ final class BookingPlanner {
                                 .formatted(backup.requestId(), primary.requestId()))));
     }
 
+    /** If rows were booked without the schedule's label and no results name them, deleted ones look like anyone's bookings. */
+    private void noteUnlabelledBookings() {
+        Map<Boolean, List<String>> idsByClaimed = existing.streamAll()
+                .filter(reservation -> reservation.isBooked()
+                        && isUnfinished(reservation)
+                        && !reservation.labels().containsKey(ScheduleIdentity.LABEL)
+                        && !isOwned(reservation))
+                .collect(Collectors.partitioningBy(
+                        reservation -> claimedRoots.contains(findRoot(reservation)),
+                        Collectors.mapping(Reservation::requestId, Collectors.toList())));
+        List<String> otherIds = idsByClaimed.getOrDefault(false, List.of());
+        if (!otherIds.isEmpty()
+                && idsByClaimed.getOrDefault(true, List.of()).stream().anyMatch(rowIds::contains)) {
+            notes.add(
+                    "%d bookings outside this file belong to no schedule and stay booked, such as %s. If they are deleted rows, release them, or restore the results file of their run"
+                            .formatted(
+                                    otherIds.size(),
+                                    otherIds.stream()
+                                            .sorted()
+                                            .limit(MAX_NAMED_COUNT)
+                                            .collect(Collectors.joining(", "))));
+        }
+    }
+
     private List<Step> recordResult(BookingResult result) {
-        settledResults.add(result);
+        finalResults.add(result);
         return List.of();
     }
 
@@ -235,7 +280,8 @@ final class BookingPlanner {
     }
 
     private boolean isOwned(Reservation reservation) {
-        return options.scheduleName().equals(reservation.labels().get(ScheduleIdentity.LABEL));
+        String owner = reservation.labels().get(ScheduleIdentity.LABEL);
+        return owner == null ? earlierRoots.contains(findRoot(reservation)) : owner.equals(options.scheduleName());
     }
 
     private boolean isUnfinished(Reservation reservation) {

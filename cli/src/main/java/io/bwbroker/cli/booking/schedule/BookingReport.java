@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.bwbroker.cli.booking.GroupRequests;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
@@ -71,7 +72,8 @@ record BookingReport(List<BookingResult> results, String currency) {
         }
     }
 
-    void printSummary(PrintWriter output) {
+    /** {@code groupLabel} names the label whose rows were sent together, if any. */
+    void printSummary(PrintWriter output, boolean sync, @Nullable String groupLabel) {
         Map<Outcome, Long> counts =
                 results.stream().collect(groupingBy(BookingResult::outcome, TreeMap::new, counting()));
         long backupCount = results.stream()
@@ -93,10 +95,15 @@ record BookingReport(List<BookingResult> results, String currency) {
             output.println("Of which not booked yet: " + formatTotal(result -> result.outcome() == Outcome.AVAILABLE));
         }
         printRefusals(output);
+        if (groupLabel != null) {
+            printRefusedGroups(output, groupLabel);
+        }
         printErrors(output);
         if (counts.containsKey(Outcome.REFUSED)) {
             output.println(
-                    "A refusal is final for its request_id. To try a row again, give it a new one or use --sync.");
+                    sync
+                            ? "A feed whose change was refused stays booked as before. Run --sync again to retry the refused rows."
+                            : "A refusal is final for its request_id. To try a row again, give it a new one or use --sync.");
         }
         if (counts.containsKey(Outcome.UNKNOWN) || counts.containsKey(Outcome.NOT_SENT)) {
             output.println("Some rows have no answer. Run the same command again; it books nothing twice.");
@@ -107,6 +114,7 @@ record BookingReport(List<BookingResult> results, String currency) {
         Map<RefusalKey, Long> counts = results.stream()
                 .map(BookingResult::refusal)
                 .filter(Objects::nonNull)
+                .filter(refusal -> !GroupRequests.isCausedBySibling(refusal))
                 .collect(groupingBy(
                         refusal -> new RefusalKey(refusal.domain(), refusal.link(), refusal.reason()), counting()));
         if (counts.isEmpty()) {
@@ -122,6 +130,21 @@ record BookingReport(List<BookingResult> results, String currency) {
                         count.getKey().link(),
                         count.getKey().reason()));
         table.print(output, "  ");
+    }
+
+    private void printRefusedGroups(PrintWriter output, String groupLabel) {
+        results.stream()
+                .filter(result -> result.outcome() == Outcome.REFUSED
+                        && result.refusal() != null
+                        && !GroupRequests.isCausedBySibling(result.refusal())
+                        && result.row().labels().containsKey(groupLabel))
+                .limit(MAX_PRINTED_ERROR_COUNT)
+                .forEach(result -> output.println(
+                        Formats.escapeControlCharacters("  %s is refused as a whole, because of %s in row %d"
+                                .formatted(
+                                        result.row().labels().get(groupLabel),
+                                        result.requestId(),
+                                        result.row().number()))));
     }
 
     private String formatTotal(Predicate<BookingResult> filter) {

@@ -1,13 +1,24 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.ImmutableList;
+import java.util.Locale;
 
 /** The columns of a schedule. */
 enum Column {
-    REQUEST_ID("request_id", "feed id", "id"),
-    SOURCE("source", "source site"),
-    DESTINATION("destination", "destination site"),
-    BANDWIDTH("gbps", "mbps", "gbit/s", "mbit/s", "bandwidth gbps", "bandwidth mbps", "bandwidth", "bit rate"),
+    REQUEST_ID("request_id", "feed id", "id", "booking id", "booking ref", "reference", "ref", "uid"),
+    SOURCE("source", "source site", "venue", "stadium", "from"),
+    DESTINATION("destination", "destination site", "studio", "to"),
+    BANDWIDTH(
+            "gbps",
+            "mbps",
+            "gbit/s",
+            "mbit/s",
+            "gb/s",
+            "mb/s",
+            "bandwidth gbps",
+            "bandwidth mbps",
+            "bandwidth",
+            "bit rate"),
     START(
             "start",
             "start time",
@@ -15,21 +26,39 @@ enum Column {
             "starts",
             "begin",
             "dtstart",
+            "start date time",
+            "on air",
             "kick off",
             "kick off time",
+            "date/time",
             "time",
             "start date"),
-    END("end", "end time", "end utc", "ends", "finish", "dtend", "end date"),
-    DURATION("duration", "duration_s", "duration_min", "duration minutes", "duration hours", "minutes", "hours"),
+    END("end", "end time", "end utc", "ends", "finish", "dtend", "end date time", "off air", "end date"),
+    DURATION(
+            "duration",
+            "duration_s",
+            "duration_min",
+            "duration minutes",
+            "duration hours",
+            "minutes",
+            "hours",
+            "length"),
     DATE("start date", "date", "match date"),
     END_DATE("end date"),
     TIME_ZONE("time zone", "tz"),
-    BACKUP("backup");
+    BACKUP("backup", "backup y/n", "backup required", "backup needed", "needs backup", "with backup"),
+    /** Is only checked, and also becomes a label. */
+    STATUS("status", "match status");
 
     /** If a header has several of these, the first is used. */
     final ImmutableList<String> names;
 
     Column(String... names) {
         this.names = ImmutableList.copyOf(names);
+    }
+
+    /** Returns the name by which {@code --column} selects this column. */
+    String getOptionName() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -21,14 +22,15 @@ final class CsvFile {
     private CsvFile() {}
 
     /** The delimiter is the one that shows the most required columns. */
-    static Table readTable(Path file, byte[] content) throws IOException {
+    static Table readTable(Path file, byte[] content, Map<Column, String> headingsByColumn) throws IOException {
         String text = decodeText(content);
         char bestDelimiter = ',';
-        Header bestHeader = Header.find(Stream.empty());
+        Header bestHeader = Header.find(Stream.empty(), headingsByColumn);
         for (char delimiter : DELIMITERS) {
             CSVFormat lenientFormat =
                     createFormat(delimiter).setLenientEof(true).get();
-            Header header = Header.find(parseRows(file, text, lenientFormat, Header.MAX_ROW_NUMBER).stream());
+            Header header =
+                    Header.find(parseRows(file, text, lenientFormat, Header.MAX_ROW_NUMBER).stream(), headingsByColumn);
             if (header.listMissingColumns().size()
                     < bestHeader.listMissingColumns().size()) {
                 bestDelimiter = delimiter;

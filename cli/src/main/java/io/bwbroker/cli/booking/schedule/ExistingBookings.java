@@ -41,7 +41,7 @@ final class ExistingBookings {
 
     private final OriginResults<Map<String, Reservation>> results;
 
-    private ExistingBookings(OriginResults<Map<String, Reservation>> results) {
+    ExistingBookings(OriginResults<Map<String, Reservation>> results) {
         this.results = results;
     }
 
@@ -72,11 +72,6 @@ final class ExistingBookings {
         }));
     }
 
-    /** Revision 0 is {@code feedId} itself. */
-    static String createRevisionId(String feedId, int revision) {
-        return revision == 0 ? feedId : Lineage.createRelatedId(feedId, "r" + revision);
-    }
-
     Map<String, Reservation> getReservations(String origin) {
         return results.values().getOrDefault(origin, Map.of());
     }
@@ -94,7 +89,7 @@ final class ExistingBookings {
     Reservation find(String origin, String feedId) {
         Reservation current = null;
         for (int revision = 0; current == null || !current.isBooked(); revision++) {
-            Reservation candidate = getReservations(origin).get(createRevisionId(feedId, revision));
+            Reservation candidate = getReservations(origin).get(Lineage.createRevisionId(feedId, revision));
             if (candidate == null) {
                 break;
             }
@@ -145,13 +140,14 @@ final class ExistingBookings {
         Map<String, Reservation> reservations = new HashMap<>();
         Map<String, String> feedIdsByRequestId = feedIds.stream().collect(Collectors.toMap(id -> id, id -> id));
         for (int revision = 1; !feedIdsByRequestId.isEmpty(); revision++) {
-            Map<String, Reservation> fetched = fetchReservations(origin, feedIdsByRequestId.keySet());
+            Map<String, Reservation> fetched =
+                    fetchReservations(origin, ReservationFilter.ALL, feedIdsByRequestId.keySet());
             reservations.putAll(fetched);
             Map<String, String> next = new HashMap<>();
             for (Map.Entry<String, String> entry : feedIdsByRequestId.entrySet()) {
                 Reservation reservation = fetched.get(entry.getKey());
                 if (reservation != null && !reservation.isBooked()) {
-                    next.put(createRevisionId(entry.getValue(), revision), entry.getValue());
+                    next.put(Lineage.createRevisionId(entry.getValue(), revision), entry.getValue());
                     if (reservation.replacedBy() != null) {
                         next.put(reservation.replacedBy(), entry.getValue());
                     }
@@ -162,12 +158,16 @@ final class ExistingBookings {
         return reservations;
     }
 
-    /** Reads the listing while that is cheaper than a lookup for each ID, so a long history does not add to the cost. */
-    private static Map<String, Reservation> fetchReservations(BrokerClient origin, Set<String> requestIds) {
+    /**
+     * Reads the listing while that is cheaper than a lookup for each ID, so a long history does not add to the cost. A reservation
+     * that does not match {@code filter} may be missing from the result.
+     */
+    static Map<String, Reservation> fetchReservations(
+            BrokerClient origin, ReservationFilter filter, Set<String> requestIds) {
         Map<String, Reservation> reservations = new HashMap<>();
         String cursor = null;
         for (int pageIndex = 0; pageIndex < requestIds.size() / LOOKUPS_PER_PAGE; pageIndex++) {
-            ReservationPage page = origin.listPage(ReservationFilter.ALL, cursor, BrokerClient.MAX_PAGE_SIZE);
+            ReservationPage page = origin.listPage(filter, cursor, BrokerClient.MAX_PAGE_SIZE);
             page.reservations().stream()
                     .filter(reservation -> requestIds.contains(reservation.requestId()))
                     .forEach(reservation -> reservations.put(reservation.requestId(), reservation));

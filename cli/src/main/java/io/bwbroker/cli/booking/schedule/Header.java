@@ -20,22 +20,29 @@ final class Header {
     private static final List<Column> REQUIRED_COLUMNS =
             List.of(Column.REQUEST_ID, Column.SOURCE, Column.DESTINATION, Column.BANDWIDTH, Column.START, Column.END);
 
-    private static final Pattern PUNCTUATION = Pattern.compile("[\\s_-]");
-    private static final Pattern QUALIFIER = Pattern.compile("[(\\[]([^()\\[\\]]*)[)\\]]$");
+    private static final Pattern PUNCTUATION = Pattern.compile("[\\s_*?:.-]");
+    private static final Pattern QUALIFIER = Pattern.compile("[(\\[]([^()\\[\\]]*)[)\\]][ *?:]*$");
 
     private final Row row;
+    private final Map<Column, String> headingsByColumn;
     private final List<String> names;
     private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
 
-    Header(Row row) {
+    /** {@code headingsByColumn} replace the usual names of their columns, and name no other column. */
+    Header(Row row, Map<Column, String> headingsByColumn) {
         this.row = row;
+        this.headingsByColumn = headingsByColumn;
         this.names = row.cells().stream().map(Header::normalizeName).toList();
         List<String> baseNames = row.cells().stream()
                 .map(cell -> normalizeName(QUALIFIER.matcher(cell).replaceFirst("")))
                 .toList();
+        List<String> selectedNames =
+                headingsByColumn.values().stream().map(Header::normalizeName).toList();
         for (Column column : Column.values()) {
-            column.names.stream()
+            String heading = headingsByColumn.get(column);
+            (heading == null ? column.names.stream() : Stream.of(heading))
                     .map(Header::normalizeName)
+                    .filter(name -> heading != null || !selectedNames.contains(name))
                     .map(name -> names.contains(name) ? names.indexOf(name) : baseNames.indexOf(name))
                     .filter(index -> index >= 0)
                     .findFirst()
@@ -44,9 +51,9 @@ final class Header {
     }
 
     /** Returns the first of {@code rows} with the most required columns. */
-    static Header find(Stream<Row> rows) {
+    static Header find(Stream<Row> rows, Map<Column, String> headingsByColumn) {
         return Stream.concat(Stream.of(new Row(0, List.of())), rows.takeWhile(row -> row.number() <= MAX_ROW_NUMBER))
-                .map(Header::new)
+                .map(row -> new Header(row, headingsByColumn))
                 .min(Comparator.comparingInt(
                         header -> header.listMissingColumns().size()))
                 .orElseThrow();
@@ -68,7 +75,9 @@ final class Header {
 
     /** Returns the name of {@code column} as the file spells it, or its usual name. */
     String getName(Column column) {
-        return hasColumn(column) ? row.getCell(getIndex(column)) : column.names.getFirst();
+        return hasColumn(column)
+                ? row.getCell(getIndex(column))
+                : headingsByColumn.getOrDefault(column, column.names.getFirst());
     }
 
     /** Returns the text in brackets after the name of {@code column}, or the empty string. */
@@ -78,7 +87,8 @@ final class Header {
     }
 
     List<String> listMissingColumns() {
-        return REQUIRED_COLUMNS.stream()
+        return Stream.concat(REQUIRED_COLUMNS.stream(), headingsByColumn.keySet().stream())
+                .distinct()
                 .filter(column -> !hasColumn(column) && !(column == Column.END && hasColumn(Column.DURATION)))
                 .map(this::getName)
                 .toList();

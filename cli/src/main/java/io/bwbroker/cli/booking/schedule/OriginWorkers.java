@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.support.Futures;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -18,6 +18,7 @@ final class OriginWorkers {
     private static final int TOTAL_WORKER_COUNT = 1024;
     private static final int MIN_WORKERS_PER_ORIGIN = 2;
     private static final int MAX_WORKERS_PER_ORIGIN = 256;
+    private static final int MAX_REQUESTS_PER_ORIGIN = 512;
 
     private OriginWorkers() {}
 
@@ -35,6 +36,16 @@ final class OriginWorkers {
             Function<T, String> getOrigin,
             FederationClient federation,
             BiPredicate<T, BrokerClient> task) {
+        run(items, getOrigin, 1, federation, task);
+    }
+
+    /** For items of about {@code requestsPerItem} reservations. An origin sheds what waits too long, and delays its retry. */
+    static <T> void run(
+            List<T> items,
+            Function<T, String> getOrigin,
+            int requestsPerItem,
+            FederationClient federation,
+            BiPredicate<T, BrokerClient> task) {
         Map<String, Queue<T>> queuesByOrigin = items.stream()
                 .collect(Collectors.groupingBy(getOrigin, Collectors.toCollection(ConcurrentLinkedQueue::new)));
         List<CompletableFuture<?>> workers = new ArrayList<>();
@@ -43,7 +54,8 @@ final class OriginWorkers {
             int workerCount = Math.clamp(
                     (long) TOTAL_WORKER_COUNT * queue.size() / items.size(),
                     MIN_WORKERS_PER_ORIGIN,
-                    MAX_WORKERS_PER_ORIGIN);
+                    Math.clamp(
+                            MAX_REQUESTS_PER_ORIGIN / requestsPerItem, MIN_WORKERS_PER_ORIGIN, MAX_WORKERS_PER_ORIGIN));
             for (int index = 0; index < workerCount; index++) {
                 workers.add(CompletableFuture.runAsync(
                         () -> {
@@ -55,11 +67,6 @@ final class OriginWorkers {
                         Thread::startVirtualThread));
             }
         });
-        try {
-            CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new))
-                    .join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
-        }
+        Futures.awaitResult(CompletableFuture.allOf(workers.toArray(CompletableFuture<?>[]::new)));
     }
 }

@@ -1,17 +1,22 @@
 package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.booking.GroupRequests;
+import io.bwbroker.cli.booking.Lineage;
+import io.bwbroker.cli.booking.PriceLimits;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Batch;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.cli.support.text.Formats;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +36,9 @@ final class PlanExecutor {
     /** Bounds the refused IDs that a long chain of dependent changes uses up. */
     private static final int MAX_CHANGE_ROUNDS = 8;
 
+    private static final ReservationFilter RELEASED_FILTER =
+            new ReservationFilter(null, "released", null, null, null, null);
+
     private final FederationClient federation;
     private final ExistingBookings existing;
     private final Map<String, BookingResult> resultsByFeedId = new ConcurrentHashMap<>();
@@ -38,6 +46,7 @@ final class PlanExecutor {
     private final Set<String> usedIds = ConcurrentHashMap.newKeySet();
 
     private final Set<String> rowIds;
+    private final Set<String> requotedFeedIds = ConcurrentHashMap.newKeySet();
     private final Queue<Long> costsMicros = new ConcurrentLinkedQueue<>();
     private final Set<String> releasedIds = ConcurrentHashMap.newKeySet();
     private final Queue<String> releaseErrors = new ConcurrentLinkedQueue<>();
@@ -66,15 +75,13 @@ final class PlanExecutor {
             boolean progress =
                     changes.stream().anyMatch(batch -> streamResults(batch).anyMatch(BookingResult::isSuccessful));
             changes = changes.stream()
-                    .filter(batch -> progress
-                            && streamResults(batch)
-                                    .anyMatch(result -> result.refusal() != null
-                                            && result.refusal().reason().equals("capacity")))
+                    .filter(batch -> (progress && isRefused(batch, "capacity"))
+                            || (isRefused(batch, "price") && requoteSteps(batch)))
                     .toList();
         }
         sendBatches(batchesByAddition.getOrDefault(true, List.of()));
         OriginWorkers.run(
-                List.copyOf(replacedReservations),
+                fetchReplacedCredits(),
                 Reservation::getOrigin,
                 federation,
                 (reservation, _) -> fetchCredit(reservation));
@@ -107,43 +114,42 @@ final class PlanExecutor {
                 .filter(Objects::nonNull);
     }
 
+    private boolean isRefused(Batch batch, String reason) {
+        return streamResults(batch)
+                .anyMatch(result ->
+                        result.refusal() != null && result.refusal().reason().equals(reason));
+    }
+
+    /** Makes the next attempt of {@code batch} raise its inherited price limits, and returns false if the last one has. */
+    private boolean requoteSteps(Batch batch) {
+        return requotedFeedIds.addAll(batch.steps().stream().map(Step::feedId).toList());
+    }
+
     private void sendBatches(List<Batch> batches) {
-        OriginWorkers.run(batches, Batch::origin, federation, (batch, _) -> {
-            Outcome outcome = batch.steps().isEmpty() ? Outcome.CONFIRMED : sendSteps(batch.origin(), batch.steps());
-            for (Step step : batch.laterSteps()) {
-                if (outcome == Outcome.CONFIRMED) {
-                    outcome = sendSteps(batch.origin(), List.of(step));
-                } else {
-                    storeFailure(step, Outcome.SKIPPED, "the primary is " + outcome.getLabel());
-                }
-            }
-            return outcome != Outcome.UNKNOWN;
-        });
+        int stepCount = batches.stream().mapToInt(batch -> batch.steps().size()).sum();
+        OriginWorkers.run(
+                batches,
+                Batch::origin,
+                Math.max(1, stepCount / Math.max(1, batches.size())),
+                federation,
+                (batch, _) -> {
+                    Outcome outcome =
+                            batch.steps().isEmpty() ? Outcome.CONFIRMED : sendSteps(batch.origin(), batch.steps());
+                    for (Step step : batch.laterSteps()) {
+                        if (outcome == Outcome.CONFIRMED) {
+                            outcome = sendSteps(batch.origin(), List.of(step));
+                        } else {
+                            storeFailure(step, Outcome.SKIPPED, "the primary is " + outcome.getLabel());
+                        }
+                    }
+                    return outcome != Outcome.UNKNOWN;
+                });
     }
 
     private Outcome sendSteps(String origin, List<Step> steps) {
-        Map<String, String> requestIdsByFeedId = new HashMap<>();
-        Map<String, ReservationRequest> requestsById = new LinkedHashMap<>();
-        for (Step step : steps) {
-            String requestId = allocateRequestId(origin, step.feedId());
-            requestIdsByFeedId.put(step.feedId(), requestId);
-            ReservationRequest.Builder request = step.createRequest(Instant.now());
-            if (step.replaced() == null && !requestId.equals(step.feedId())) {
-                Map<String, String> labels = new HashMap<>(step.row().labels());
-                labels.put(ExistingBookings.FEED_LABEL, step.feedId());
-                request.labels(labels);
-            }
-            String primaryId = step.primaryId();
-            if (primaryId != null) {
-                request.diverseFrom(
-                        requestIdsByFeedId.containsKey(primaryId)
-                                ? requestIdsByFeedId.get(primaryId)
-                                : getBookedId(origin, primaryId));
-            }
-            requestsById.put(requestId, request.build());
-        }
         try {
-            List<Reservation> reservations = GroupRequests.reserveAll(federation.getClient(origin), requestsById);
+            List<Reservation> reservations =
+                    GroupRequests.reserveAll(federation.getClient(origin), createRequests(origin, steps));
             for (int index = 0; index < steps.size(); index++) {
                 storeResult(steps.get(index), reservations.get(index));
             }
@@ -155,10 +161,38 @@ final class PlanExecutor {
         }
     }
 
+    /** Returns the requests by their IDs, in the order of {@code steps}. */
+    private Map<String, ReservationRequest> createRequests(String origin, List<Step> steps) {
+        Map<String, String> requestIdsByFeedId = new HashMap<>();
+        Map<String, ReservationRequest> requestsById = new LinkedHashMap<>();
+        for (Step step : steps) {
+            String requestId = allocateRequestId(origin, step.feedId());
+            requestIdsByFeedId.put(step.feedId(), requestId);
+            ReservationRequest.Builder request = step.createRequest(Instant.now());
+            if (step.replaced() == null && !requestId.equals(step.feedId())) {
+                Map<String, String> labels = new HashMap<>(step.row().labels());
+                labels.put(ExistingBookings.FEED_LABEL, step.feedId());
+                request.labels(labels);
+            }
+            if (step.replaced() != null && requotedFeedIds.contains(step.feedId())) {
+                PriceLimits.quoteAndRaiseLimit(federation.getClient(origin), request);
+            }
+            String primaryId = step.primaryId();
+            if (primaryId != null) {
+                request.diverseFrom(
+                        requestIdsByFeedId.containsKey(primaryId)
+                                ? requestIdsByFeedId.get(primaryId)
+                                : getBookedId(origin, primaryId));
+            }
+            requestsById.put(requestId, request.build());
+        }
+        return requestsById;
+    }
+
     /** Returns the first unused revision. A run after a crash chooses the same, so a request in transit is not doubled. */
     private String allocateRequestId(String origin, String feedId) {
         for (int revision = 0; ; revision++) {
-            String requestId = ExistingBookings.createRevisionId(feedId, revision);
+            String requestId = Lineage.createRevisionId(feedId, revision);
             if (!existing.getReservations(origin).containsKey(requestId)
                     && (revision == 0 || !rowIds.contains(requestId))
                     && usedIds.add(origin + "/" + requestId)) {
@@ -187,6 +221,36 @@ final class PlanExecutor {
         resultsByFeedId.put(step.feedId(), BookingResult.of(step.row(), step.feedId(), outcome, error));
     }
 
+    /** Adds the credits of the replaced reservations whose release is complete, and returns the others. */
+    private List<Reservation> fetchReplacedCredits() {
+        if (replacedReservations.isEmpty()) {
+            return List.of();
+        }
+        Map<BrokerClient, Set<String>> requestIdsByOrigin = replacedReservations.stream()
+                .collect(Collectors.groupingBy(
+                        reservation -> federation.getClient(reservation.getOrigin()),
+                        Collectors.mapping(Reservation::requestId, Collectors.toSet())));
+        Map<String, Map<String, Reservation>> fetchedByOrigin = federation
+                .tryAllOrigins(origin -> ExistingBookings.fetchReservations(
+                        origin, RELEASED_FILTER, requestIdsByOrigin.getOrDefault(origin, Set.of())))
+                .values();
+        List<Reservation> incomplete = new ArrayList<>();
+        for (Reservation replaced : replacedReservations) {
+            Reservation fetched =
+                    fetchedByOrigin.getOrDefault(replaced.getOrigin(), Map.of()).get(replaced.requestId());
+            if (fetched != null && "released".equals(fetched.state())) {
+                addCredit(fetched);
+            } else {
+                incomplete.add(replaced);
+            }
+        }
+        return incomplete;
+    }
+
+    private void addCredit(Reservation released) {
+        costsMicros.add(-Objects.requireNonNullElse(released.creditMicros(), 0L));
+    }
+
     private boolean releaseReservation(Reservation reservation) {
         boolean released = fetchCredit(reservation);
         if (released) {
@@ -198,8 +262,7 @@ final class PlanExecutor {
     /** Releases {@code reservation}, or waits for the release that its replacement has begun. */
     private boolean fetchCredit(Reservation reservation) {
         try {
-            Reservation released = federation.getClient(reservation.getOrigin()).release(reservation.requestId());
-            costsMicros.add(-Objects.requireNonNullElse(released.creditMicros(), 0L));
+            addCredit(federation.getClient(reservation.getOrigin()).release(reservation.requestId()));
             return true;
         } catch (BrokerException failure) {
             releaseErrors.add(String.valueOf(failure.getMessage()));

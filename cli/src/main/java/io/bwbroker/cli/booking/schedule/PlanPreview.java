@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.PriceLimits;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
@@ -12,6 +13,7 @@ import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,11 +26,13 @@ final class PlanPreview {
     private final FederationClient federation;
     private final ExistingBookings existing;
     private final BookingPlan plan;
+    private final ZoneId zone;
     private final Map<String, BookingResult> resultsByFeedId = new ConcurrentHashMap<>();
     private final Map<String, Long> costsByFeedId = new ConcurrentHashMap<>();
     private final Map<String, Long> costsByReleasedId = new ConcurrentHashMap<>();
 
-    PlanPreview(FederationClient federation, ExistingBookings existing, BookingPlan plan) {
+    PlanPreview(FederationClient federation, ExistingBookings existing, BookingPlan plan, ZoneId zone) {
+        this.zone = zone;
         this.federation = federation;
         this.existing = existing;
         this.plan = plan;
@@ -75,6 +79,10 @@ final class PlanPreview {
             table.print(output, "");
         }
         plan.notes().forEach(note -> output.println(Formats.escapeControlCharacters("Note: " + note)));
+        if (!resultsByFeedId.values().stream().allMatch(BookingResult::isSuccessful)) {
+            output.println(
+                    "Note: a step that is not available now is still tried, since the others may free room for it. Its cost is not in the total.");
+        }
         long additionCount = plan.streamSteps().filter(Step::isAddition).count();
         output.println("Plan: %s to add, %s to change, %s to release%s"
                 .formatted(
@@ -111,7 +119,7 @@ final class PlanPreview {
                             : Objects.requireNonNull(bookedPrimary).path());
         }
         try {
-            Quote quote = federation.getClient(origin).quote(request.build());
+            Quote quote = PriceLimits.quoteAndRaiseLimit(federation.getClient(origin), request);
             if (quote.available()) {
                 costsByFeedId.put(step.feedId(), quote.getNetMicros());
             }
@@ -124,7 +132,7 @@ final class PlanPreview {
     private String describeStep(Step step) {
         ScheduleRow row = step.row();
         Reservation old = step.replaced();
-        List<String> differences = old == null ? List.of() : row.listChanges(old);
+        List<String> differences = old == null ? List.of() : row.listChanges(old, zone);
         String text = old == null
                 ? describeFeed(row.source(), row.destination(), row.mbps(), row.start(), row.end())
                 : differences.isEmpty() ? "labels or path only" : String.join("; ", differences);
@@ -137,8 +145,14 @@ final class PlanPreview {
                 + ")";
     }
 
-    private static String describeFeed(String source, String destination, long mbps, Instant start, Instant end) {
-        return "%s -> %s, %s Gbps, %s to %s".formatted(source, destination, Formats.formatGbps(mbps), start, end);
+    private String describeFeed(String source, String destination, long mbps, Instant start, Instant end) {
+        return "%s -> %s, %s Gbps, %s to %s"
+                .formatted(
+                        source,
+                        destination,
+                        Formats.formatGbps(mbps),
+                        Formats.formatTime(start, zone),
+                        Formats.formatTime(end, zone));
     }
 
     private static @Nullable String formatCost(@Nullable Long micros) {

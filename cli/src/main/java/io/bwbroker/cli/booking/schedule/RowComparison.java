@@ -2,12 +2,13 @@ package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.client.Reservation;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Compares {@code row}, whose source belongs to {@code origin}, with what is already booked under its IDs. */
-record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) {
+record RowComparison(ScheduleRow row, String origin, ExistingBookings existing, ZoneId zone) {
     /** Returns the result for the row's primary or backup {@code requestId}, or nothing if it has yet to be sent. */
     Optional<BookingResult> findResult(String requestId) {
         Optional<Reservation> atOtherOrigin = existing.streamLive(requestId)
@@ -18,7 +19,8 @@ record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) 
             return Optional.of(createChangedResult(
                     requestId,
                     other,
-                    "is booked with " + String.join("; ", row.listDifferences(other)) + "; release it first"));
+                    "is booked with " + String.join("; ", row.listDifferences(other, zone))
+                            + "; run again with --sync, or release it first"));
         }
         Reservation reservation = existing.find(origin, requestId);
         if (reservation == null) {
@@ -31,7 +33,7 @@ record RowComparison(ScheduleRow row, String origin, ExistingBookings existing) 
                             String.join(", ", existing.getFailures().keySet())
                                     + " did not answer, and may have a booking with this request_id"));
         }
-        List<String> differences = new ArrayList<>(row.listDifferences(reservation));
+        List<String> differences = new ArrayList<>(row.listDifferences(reservation, zone));
         if (!requestId.equals(row.requestId()) && !isBackup(reservation)) {
             differences.add("a path that is not diverse from " + row.requestId());
         }

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.ReserveCommand;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
@@ -7,6 +8,7 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +18,13 @@ import java.util.stream.Collectors;
 
 /** Books or quotes the rows of a schedule that have no reservation yet. */
 final class ScheduleBooker {
-    private static final int PARAMETER_CONFLICT_STATUS = 422;
-
     private final FederationClient federation;
     private final ExistingBookings existing;
     private final boolean dryRun;
+    private final ZoneId zone;
 
-    ScheduleBooker(FederationClient federation, ExistingBookings existing, boolean dryRun) {
+    ScheduleBooker(FederationClient federation, ExistingBookings existing, boolean dryRun, ZoneId zone) {
+        this.zone = zone;
         this.federation = federation;
         this.existing = existing;
         this.dryRun = dryRun;
@@ -55,7 +57,7 @@ final class ScheduleBooker {
 
     /** {@code rowIds} has the request IDs of all rows, since a backup may be listed as a row of its own. */
     private List<BookingResult> bookRow(BrokerClient origin, ScheduleRow row, Set<String> rowIds) {
-        RowComparison comparison = new RowComparison(row, federation.findOrigin(row.source()), existing);
+        RowComparison comparison = new RowComparison(row, federation.findOrigin(row.source()), existing, zone);
         BookingResult primary = comparison
                 .findResult(row.requestId())
                 .orElseGet(() -> sendRequest(origin, row, row.requestId(), row.createRequest(), row.backup()));
@@ -115,7 +117,7 @@ final class ScheduleBooker {
         try {
             return origin.reserve(requestId, request.protectable(protectable).build());
         } catch (RejectedException failure) {
-            if (failure.getStatusCode() != PARAMETER_CONFLICT_STATUS) {
+            if (failure.getStatusCode() != ReserveCommand.PARAMETER_CONFLICT_STATUS) {
                 throw failure;
             }
             // A pending request may date from before a change of the backup cell. The ID exists, so this books nothing.

@@ -10,16 +10,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a table into feeds, and reports every error that can be found without the brokers. */
 final class ScheduleParser {
+    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub-?)?totals?:?");
+    private static final Pattern CANCELLED_STATUS = Pattern.compile("(?i)cancell?ed|postponed");
+
     private final Table table;
     private final RowErrors errors;
     private final CellReader cells;
     private final IntervalParser intervalParser;
     private final BandwidthParser bandwidthParser;
     private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
+    private final List<Row> noteRows = new ArrayList<>();
 
     ScheduleParser(Table table, TimeParser timeParser, @Nullable Character decimalSeparator, RowErrors errors) {
         this.table = table;
@@ -37,7 +43,11 @@ final class ScheduleParser {
     List<ScheduleRow> parseRows() {
         List<ScheduleRow> rows = new ArrayList<>();
         for (Row row : table.rows()) {
-            ScheduleRow parsedRow = hasFeedCells(row) ? parseRow(row) : null;
+            if (isNote(row)) {
+                noteRows.add(row);
+                continue;
+            }
+            ScheduleRow parsedRow = hasFeedCells(row) && !isCancelled(row) ? parseRow(row) : null;
             if (parsedRow != null) {
                 rows.add(parsedRow);
             }
@@ -56,6 +66,37 @@ final class ScheduleParser {
     /** Returns the names of the columns that {@link #parseRows} did not read. */
     List<String> listIgnoredColumns() {
         return cells.listIgnoredColumns();
+    }
+
+    /** Returns the headings, totals and footnotes that {@link #parseRows} skipped. */
+    List<Row> listNoteRows() {
+        return noteRows;
+    }
+
+    /** A line with fewer cells than the header is no note, since it may be a feed with another delimiter. */
+    private boolean isNote(Row row) {
+        List<String> values =
+                row.cells().stream().filter(cell -> !cell.isEmpty()).toList();
+        boolean total = TOTAL_LABEL.matcher(values.getFirst()).matches()
+                && Stream.of(Column.DESTINATION, Column.START)
+                        .allMatch(column -> cells.getCell(row, column).isEmpty());
+        return total
+                || (values.size() == 1
+                        && row.cells().size() >= table.header().getRow().cells().size()
+                        && !Identifiers.isValidRequestId(cells.getCell(row, Column.REQUEST_ID)));
+    }
+
+    /** Reports a row that the sheet still lists, but whose status says that it will not take place. */
+    private boolean isCancelled(Row row) {
+        String status = row.getCell(table.header().getIndex(Column.STATUS));
+        boolean cancelled = CANCELLED_STATUS.matcher(status).matches();
+        if (cancelled) {
+            errors.addFormatted(
+                    row.number(),
+                    "its status is '%s'; delete the row, and --sync releases it, or change the status to book it",
+                    status);
+        }
+        return cancelled;
     }
 
     /** Reports one error for a row in which every cell would have one. */
@@ -126,8 +167,8 @@ final class ScheduleParser {
 
     private static boolean parseFlag(String cell) throws InvalidValueException {
         return switch (cell.toLowerCase(Locale.ROOT)) {
-            case "yes", "y", "true", "1", "x" -> true;
-            case "no", "n", "false", "0" -> false;
+            case "yes", "y", "true", "1", "x", "\u2713", "\u2714" -> true;
+            case "no", "n", "false", "0", "-", "\u2013", "n/a" -> false;
             default -> throw new InvalidValueException("is not yes or no");
         };
     }

@@ -5,6 +5,7 @@ import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,29 +41,37 @@ record ScheduleRow(
         return new ScheduleRow(number, requestId, source, destination, mbps, start, end, backup, newLabels);
     }
 
+    ScheduleRow withSites(String newSource, String newDestination) {
+        return new ScheduleRow(number, requestId, newSource, newDestination, mbps, start, end, backup, labels);
+    }
+
     String getBackupRequestId() {
         return requestId + BookCommand.BACKUP_SUFFIX;
     }
 
     /** Returns a phrase such as "gbps 6, not 8" for each value in which {@code reservation} differs from this row. */
-    List<String> listDifferences(Reservation reservation) {
-        return describeDifferences(reservation, "%s %s, not %s");
+    List<String> listDifferences(Reservation reservation, ZoneId zone) {
+        return describeDifferences(reservation, "%s %s, not %s", zone);
     }
 
     /** As {@link #listDifferences}, with phrases such as "gbps 6 -> 8". */
-    List<String> listChanges(Reservation reservation) {
-        return describeDifferences(reservation, "%s %s -> %s");
+    List<String> listChanges(Reservation reservation, ZoneId zone) {
+        return describeDifferences(reservation, "%s %s -> %s", zone);
     }
 
-    private List<String> describeDifferences(Reservation reservation, String format) {
+    private List<String> describeDifferences(Reservation reservation, String format, ZoneId zone) {
         return Stream.of(
                         describeDifference(format, "source", reservation.source(), source),
                         describeDifference(format, "destination", reservation.destination(), destination),
                         describeDifference(
                                 format, "gbps", Formats.formatGbps(reservation.mbps()), Formats.formatGbps(mbps)),
-                        describeDifference(
-                                format, "start", isContinuation(reservation) ? start : reservation.start(), start),
-                        describeDifference(format, "end", reservation.end(), end))
+                        describeTimes(
+                                format,
+                                "start",
+                                isContinuation(reservation) ? start : reservation.start(),
+                                start,
+                                zone),
+                        describeTimes(format, "end", reservation.end(), end, zone))
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -72,6 +81,14 @@ record ScheduleRow(
         return reservation.replaces() != null
                 && start.isBefore(reservation.start())
                 && !reservation.start().isAfter(reservation.createdAt().plus(MAX_SETUP_DELAY));
+    }
+
+    private static Optional<String> describeTimes(
+            String format, String column, Instant recorded, Instant expected, ZoneId zone) {
+        return recorded.equals(expected)
+                ? Optional.empty()
+                : describeDifference(
+                        format, column, Formats.formatTime(recorded, zone), Formats.formatTime(expected, zone));
     }
 
     private static Optional<String> describeDifference(String format, String column, Object recorded, Object expected) {

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Checks rows against the directory, the credentials and the clock, so that no broker rejects one halfway through. */
@@ -15,6 +17,20 @@ final class ScheduleValidator {
     private static final int MAX_ADVANCE_YEARS = 2;
 
     private ScheduleValidator() {}
+
+    /** Returns {@code rows} with the ID of each site that they spell differently, such as "St Marys" for st-marys. */
+    static List<ScheduleRow> resolveSites(List<ScheduleRow> rows, Directory directory) {
+        Map<String, List<String>> idsByName = directory.sites().stream()
+                .map(Directory.Site::id)
+                .collect(Collectors.groupingBy(ScheduleValidator::normalizeSite));
+        UnaryOperator<String> findId = site -> {
+            List<String> ids = idsByName.getOrDefault(normalizeSite(site), List.of());
+            return ids.size() == 1 ? ids.getFirst() : site;
+        };
+        return rows.stream()
+                .map(row -> row.withSites(findId.apply(row.source()), findId.apply(row.destination())))
+                .toList();
+    }
 
     /** Checks the sites, and that {@code start} is not too far ahead. */
     static void validate(List<ScheduleRow> rows, FederationClient federation, Instant now, RowErrors errors) {
@@ -59,6 +75,10 @@ final class ScheduleValidator {
                 errors.addFormatted(row.number(), "end %s is in the past", row.end());
             }
         }
+    }
+
+    private static String normalizeSite(String site) {
+        return site.toLowerCase(Locale.ROOT).replace(' ', '-').replace('_', '-');
     }
 
     private static void addUnknownSite(RowErrors errors, ScheduleRow row, String column, String site) {

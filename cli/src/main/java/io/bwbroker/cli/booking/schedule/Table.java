@@ -1,12 +1,14 @@
 package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.cli.support.text.Formats;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +20,25 @@ import org.jspecify.annotations.Nullable;
 record Table(char delimiter, Header header, List<Row> rows) {
     static final int MAX_FILE_BYTES = 32 << 20;
 
-    /** {@code sheetName} selects a worksheet of a workbook, and may be null if only one has a schedule. */
-    static Table read(Path file, @Nullable String sheetName) {
+    /**
+     * @param sheetName selects a worksheet of a workbook, and may be null if only one has a schedule
+     * @param headingsByColumn replace the usual names of these columns
+     */
+    record Options(@Nullable String sheetName, Map<Column, String> headingsByColumn) {}
+
+    static Table read(Path file, Options options) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] content = input.readNBytes(MAX_FILE_BYTES + 1);
             if (content.length > MAX_FILE_BYTES) {
                 throw new CommandException(file + " exceeds " + (MAX_FILE_BYTES >> 20) + " MiB; split it");
             }
             if (isZipArchive(content)) {
-                return WorkbookFile.readTable(file, content, sheetName);
+                return WorkbookFile.readTable(file, content, options);
             }
-            if (sheetName != null) {
+            if (options.sheetName() != null) {
                 throw new CommandException("--sheet needs an .xlsx file, but " + file + " is not one");
             }
-            return CsvFile.readTable(file, content);
+            return CsvFile.readTable(file, content, options.headingsByColumn());
         } catch (NoSuchFileException failure) {
             throw new CommandException(file + " does not exist", failure);
         } catch (IOException failure) {
@@ -61,8 +68,13 @@ record Table(char delimiter, Header header, List<Row> rows) {
                             .formatted(file, missingColumns));
         }
         if (!missingColumns.isEmpty()) {
-            throw new CommandException("%s: the header in row %d lacks the column %s"
-                    .formatted(file, header.getRow().number(), missingColumns));
+            throw new CommandException(Formats.escapeControlCharacters(
+                    "%s: the header in row %d lacks the column %s; add it, or select one with --column NAME=HEADING. The other headings are: %s"
+                            .formatted(
+                                    file,
+                                    header.getRow().number(),
+                                    missingColumns,
+                                    String.join(", ", header.listOtherNames(List.of(Column.values()))))));
         }
     }
 

@@ -37,7 +37,7 @@ final class WorkbookCells {
         if (cell == null) {
             return "";
         }
-        if (cell.getFormula() != null && cell.getRawValue() == null) {
+        if (cell.getFormula() != null && cell.getValue() == null) {
             return "=" + cell.getFormula();
         }
         if (!(cell.getValue() instanceof BigDecimal number) || Math.abs(number.scale()) > MAX_SCALE) {

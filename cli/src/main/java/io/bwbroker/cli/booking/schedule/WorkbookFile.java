@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
@@ -21,7 +22,7 @@ import org.dhatim.fastexcel.reader.Sheet;
 import org.dhatim.fastexcel.reader.SheetVisibility;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a schedule from an .xlsx file. The library is in {@code lib/workbook}, which nodes do not load. */
+/** Reads a schedule from an .xlsx file. */
 final class WorkbookFile {
     private static final long MAX_UNPACKED_BYTES = 256L << 20;
     /** Formatting can extend a row to 16,384 empty cells. */
@@ -29,9 +30,9 @@ final class WorkbookFile {
 
     private WorkbookFile() {}
 
-    static Table readTable(Path file, byte[] content, @Nullable String sheetName) throws IOException {
-        try {
-            List<ZipArchiveEntry> entries = listEntries(content);
+    static Table readTable(Path file, byte[] content, Table.Options options) {
+        try (ZipFile archive = ZipFile.builder().setByteArray(content).get()) {
+            List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
             if (entries.stream().mapToLong(ZipArchiveEntry::getSize).sum() > MAX_UNPACKED_BYTES) {
                 throw new CommandException(
                         file + " exceeds " + (MAX_UNPACKED_BYTES >> 20) + " MiB when unpacked; split it");
@@ -41,11 +42,11 @@ final class WorkbookFile {
                     entries.stream().anyMatch(entry -> entry.getName().endsWith("styles.xml"));
             try (var workbook =
                     new ReadableWorkbook(new ByteArrayInputStream(content), new ReadingOptions(hasStyles, true))) {
-                return readTable(file, listSheets(file, workbook, sheetName));
+                return readTable(file, archive, listSheets(file, workbook, options.sheetName()), options);
             }
         } catch (CommandException failure) {
             throw failure;
-        } catch (IOException | RuntimeException failure) {
+        } catch (IOException | XMLStreamException | RuntimeException failure) {
             throw new CommandException(
                     "cannot read %s as an .xlsx workbook (%s); save it again as .xlsx or CSV"
                             .formatted(file, Formats.escapeControlCharacters(String.valueOf(failure.getMessage()))),
@@ -53,11 +54,12 @@ final class WorkbookFile {
         }
     }
 
-    private static Table readTable(Path file, List<Sheet> sheets) throws IOException {
+    private static Table readTable(Path file, ZipFile archive, List<Sheet> sheets, Table.Options options)
+            throws IOException, XMLStreamException {
         Map<Sheet, Header> headers = new LinkedHashMap<>();
         for (Sheet sheet : sheets) {
             try (Stream<Row> rows = streamRows(sheet)) {
-                headers.put(sheet, Header.find(rows));
+                headers.put(sheet, Header.find(rows, options.headingsByColumn()));
             }
         }
         Header header = headers.values().stream()
@@ -70,16 +72,21 @@ final class WorkbookFile {
             throw new CommandException(
                     file + " has several schedules; pass --sheet with one of: " + joinNames(headers.keySet().stream()));
         }
+        Sheet sheet = headers.keySet().iterator().next();
         int columnCount = header.getRow().cells().size();
-        try (Stream<Row> rows = streamRows(headers.keySet().iterator().next())) {
+        try (Stream<Row> rows = streamRows(sheet)) {
             // Unlike in a CSV file, a cell beyond the header cannot be the result of a missing quote.
-            return Table.create(
+            Table table = Table.create(
                     ',',
                     header,
-                    rows.map(row -> Row.create(
-                                    row.number(), row.cells().stream().limit(columnCount)))
+                    rows.map(row -> new Row(
+                                    row.number(),
+                                    IntStream.range(0, columnCount)
+                                            .mapToObj(row::getCell)
+                                            .toList()))
                             .filter(row -> !row.isEmpty())
                             .toList());
+            return new Table(',', header, MergedCells.fillRows(table.rows(), archive, sheet));
         }
     }
 
@@ -102,12 +109,6 @@ final class WorkbookFile {
                         lastNumber.updateAndGet(last -> Math.max(last + 1, row.getRowNum())),
                         IntStream.range(0, Math.min(row.getCellCount(), MAX_COLUMN_COUNT))
                                 .mapToObj(index -> WorkbookCells.formatCell(row.getCell(index)))));
-    }
-
-    private static List<ZipArchiveEntry> listEntries(byte[] content) throws IOException {
-        try (ZipFile archive = ZipFile.builder().setByteArray(content).get()) {
-            return Collections.list(archive.getEntries());
-        }
     }
 
     private static String joinNames(Stream<Sheet> sheets) {

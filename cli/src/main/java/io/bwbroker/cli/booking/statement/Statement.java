@@ -4,6 +4,8 @@ import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.PeriodOptions.Period;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
 import java.io.IOException;
@@ -12,17 +14,19 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The charges and credits of a period. Thread-safe. */
-final class Statement {
+public final class Statement {
     static final String CARRIER_GROUPING = "carrier";
     private static final String DATE_GROUPING = "date";
 
@@ -31,7 +35,18 @@ final class Statement {
      * @param grouping {@code carrier}, {@code date} in {@code zone}, or the name of a label
      * @param itemized gives a row for each charge and credit instead of one for each group
      */
-    record Options(Period period, boolean byServiceDate, String grouping, ZoneId zone, boolean itemized) {}
+    public record Options(Period period, boolean byServiceDate, String grouping, ZoneId zone, boolean itemized) {
+        public static final Options ALL_TIME =
+                new Options(new Period(null, null), false, CARRIER_GROUPING, ZoneOffset.UTC, false);
+    }
+
+    public record Line(
+            String group,
+            long chargeCount,
+            BigInteger chargeMicros,
+            long creditCount,
+            BigInteger creditMicros,
+            BigInteger netMicros) {}
 
     private record Entry(
             Instant time, String reservationId, String carrier, String group, boolean credit, long micros) {}
@@ -42,11 +57,20 @@ final class Statement {
     private final Totals grandTotals = new Totals();
     private int unsettledCount;
 
-    Statement(Options options) {
+    public Statement(Options options) {
         this.options = options;
     }
 
-    synchronized void add(Reservation reservation) {
+    /** The listing's from and to select by feed time, not by billing time, so {@code listReservations} must not use them. */
+    public void addFromOrigins(
+            FederationClient federation, Function<BrokerClient, Stream<Reservation>> listReservations) {
+        federation.callAllOrigins(origin -> {
+            listReservations.apply(origin).forEach(this::add);
+            return this;
+        });
+    }
+
+    public synchronized void add(Reservation reservation) {
         if (reservation.outcome() == Reservation.Outcome.PENDING || "releasing".equals(reservation.state())) {
             unsettledCount++;
         }
@@ -59,11 +83,20 @@ final class Statement {
     }
 
     /** Returns the number of pending and releasing reservations, for which the carriers' ledgers may still change. */
-    synchronized int getUnsettledCount() {
+    public synchronized int getUnsettledCount() {
         return unsettledCount;
     }
 
-    synchronized void write(Appendable output, String currency) throws IOException {
+    /** Returns a line for each group, and then the total. */
+    public synchronized List<Line> listLines() {
+        return Stream.concat(
+                        totalsByGroup.entrySet().stream()
+                                .map(group -> group.getValue().createLine(group.getKey())),
+                        Stream.of(grandTotals.createLine("TOTAL")))
+                .toList();
+    }
+
+    public synchronized void write(Appendable output, String currency) throws IOException {
         if (options.itemized()) {
             writeEntries(output, currency);
             return;
@@ -78,10 +111,18 @@ final class Statement {
                 "net_micros",
                 "net",
                 "currency");
-        for (var group : totalsByGroup.entrySet()) {
-            group.getValue().write(output, group.getKey(), currency);
+        for (Line line : listLines()) {
+            CsvOutput.writeRow(
+                    output,
+                    line.group(),
+                    line.chargeCount(),
+                    line.chargeMicros(),
+                    line.creditCount(),
+                    line.creditMicros(),
+                    line.netMicros(),
+                    new BigDecimal(Formats.formatAmount(line.netMicros())),
+                    currency);
         }
-        grandTotals.write(output, "TOTAL", currency);
     }
 
     private void addEntry(
@@ -158,11 +199,9 @@ final class Statement {
             }
         }
 
-        void write(Appendable output, String label, String currency) throws IOException {
-            BigInteger netMicros = chargeMicros.subtract(creditMicros);
-            BigDecimal net = new BigDecimal(Formats.formatAmount(netMicros));
-            CsvOutput.writeRow(
-                    output, label, chargeCount, chargeMicros, creditCount, creditMicros, netMicros, net, currency);
+        Line createLine(String group) {
+            return new Line(
+                    group, chargeCount, chargeMicros, creditCount, creditMicros, chargeMicros.subtract(creditMicros));
         }
     }
 }

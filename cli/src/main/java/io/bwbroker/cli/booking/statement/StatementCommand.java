@@ -6,6 +6,7 @@ import io.bwbroker.cli.support.text.PeriodOptions;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.ReservationFilter;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,15 +45,17 @@ public final class StatementCommand implements Callable<Integer> {
         Statement statement = new Statement(new Statement.Options(
                 periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
-            // The listing's from and to select by feed time, not by billing time, so every reservation is read.
-            federation.callAllOrigins(client -> {
-                labelOptions.listMatches(client, ReservationFilter.ALL).forEach(statement::add);
-                return statement;
-            });
+            statement.addFromOrigins(federation, origin -> labelOptions.listMatches(origin, ReservationFilter.ALL));
             statement.write(
                     command.commandLine().getOut(), federation.getDirectory().currency());
         }
         command.commandLine().getOut().flush();
+        if (statement.listLines().stream().map(Statement.Line::group).toList().equals(List.of("", "TOTAL"))) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: no reservation has the label " + grouping
+                            + "; `bwbroker get ID` shows the labels of one");
+        }
         if (statement.getUnsettledCount() > 0) {
             command.commandLine()
                     .getErr()

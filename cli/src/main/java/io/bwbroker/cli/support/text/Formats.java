@@ -1,8 +1,12 @@
 package io.bwbroker.cli.support.text;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Formats quantities exactly and independently of the locale. */
 public final class Formats {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
+    private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
 
     private Formats() {}
 
@@ -46,12 +52,20 @@ public final class Formats {
         return duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
     }
 
+    /** Returns RFC 3339 text with the offset of {@code zone}. */
+    public static String formatTime(Instant time, ZoneId zone) {
+        return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atZone(zone));
+    }
+
     public static String formatGbps(long mbps) {
         return BigDecimal.valueOf(mbps, 3).stripTrailingZeros().toPlainString();
     }
 
     /** Makes text from a file or another domain safe to print on one line of a terminal. */
     public static String escapeControlCharacters(String text) {
+        if (PRINTABLE_ASCII.matchesAllOf(text)) {
+            return text;
+        }
         return CONTROL_CHARACTER
                 .matcher(text)
                 .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));

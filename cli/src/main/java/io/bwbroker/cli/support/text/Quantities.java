@@ -17,6 +17,8 @@ public final class Quantities {
                     + "(?:s|secs?|seconds?))?",
             Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern MINUTES_WITHOUT_UNIT = Pattern.compile("^\\d+ ?h ?[0-5]\\d$");
+
     private Quantities() {}
 
     /** Returns the Mbps in a number of Gbps with a decimal point. */
@@ -36,7 +38,9 @@ public final class Quantities {
     /** Reads text such as {@code 3h}, {@code 1h30m}, {@code 90 min}, {@code 1.5 hours}, {@code 2:30} or {@code PT3H}. */
     public static Duration parseDuration(String text) throws InvalidValueException {
         Matcher clock = CLOCK_DURATION.matcher(text);
-        Matcher match = clock.matches() ? clock : UNIT_DURATION.matcher(text);
+        Matcher match = clock.matches()
+                ? clock
+                : UNIT_DURATION.matcher(MINUTES_WITHOUT_UNIT.matcher(text).replaceFirst("$0m"));
         if (!match.matches() || text.chars().noneMatch(Character::isDigit)) {
             throw new InvalidValueException("is not a duration such as 3h, 90m, 1h30m or 2:30");
         }

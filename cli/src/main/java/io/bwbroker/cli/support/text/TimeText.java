@@ -43,6 +43,7 @@ public record TimeText(
             .toList();
     private static final Pattern NOON = Pattern.compile("\\b(12(:00)? ?)?noon\\b", Pattern.CASE_INSENSITIVE);
     private static final Pattern RANGE = Pattern.compile("(?<![T:\\d])(\\d\\d?):\\d\\d-(\\d\\d?)(:\\d\\d)?$");
+    private static final Pattern NEXT_DAY = Pattern.compile("(?i)(?<!UTC|GMT|UTC |GMT )\\+1\\)?$");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
 
     /** Returns null if {@code text} has no time of day. */
@@ -51,6 +52,10 @@ public record TimeText(
                 .replaceFirst("12:00 PM")
                 .replace('\u2212', '-');
         checkNotRange(normalized);
+        if (NEXT_DAY.matcher(normalized).find()) {
+            throw new InvalidValueException(
+                    "is ambiguous: +1 can be the next day or an offset; remove it, or write the offset as +01:00");
+        }
         for (Pattern pattern : PATTERNS) {
             Matcher match = pattern.matcher(normalized);
             if (match.matches()) {

@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dhatim.fastexcel.Workbook;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads the layouts of fixture lists, calendar exports and workbooks. */
 class PublishedSheetTest {
@@ -28,6 +30,7 @@ class PublishedSheetTest {
     private static final String TIMES = "2028-02-19T15:00Z,2028-02-19T17:00Z";
 
     private final RowErrors errors = new RowErrors();
+    private Map<Column, String> headingsByColumn = Map.of();
     private ZoneId zone = ZoneId.of("Europe/London");
 
     @TempDir
@@ -56,6 +59,9 @@ class PublishedSheetTest {
             start,duration | 2028-02-19 15:00,1 hr 45 mins | 2028-02-19T15:00 | 2028-02-19T16:45
             start,duration | 2028-02-19 15:00,PT2H | 2028-02-19T15:00 | 2028-02-19T17:00
             start,Duration (min) | 2028-02-19 15:00,150 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,Length | 2028-02-19 15:00,2h30 | 2028-02-19T15:00 | 2028-02-19T17:30
+            Date,Kick-off,On air*,Off air* | 2028-02-19,15:00,14:00,17:30 | 2028-02-19T14:00 | 2028-02-19T17:30
+            start,end | 2028-02-19 16:00 GMT+1,18:00 | 2028-02-19T15:00 | 2028-02-19T17:00
             start,hours | 2028-02-19 15:00,2.5 | 2028-02-19T15:00 | 2028-02-19T17:30
             start,end,duration | 2028-02-19 15:00,18:00,90m | 2028-02-19T15:00 | 2028-02-19T18:00
             """)
@@ -77,6 +83,8 @@ class PublishedSheetTest {
             date,start,end       | 2028-02-19,0.50,0.55     | has no readable time of day
             date,start,end       | 2028-02-19,TBC,TBC       | has no readable time of day
             date,start,duration  | 2028-02-19,09:00-11:00,2h | it can be a range
+            date,start,end       | 2028-02-19,22:00,00:30 (+1) | can be the next day or an offset
+            start,duration,status | 2028-02-19 15:00,2h,Cancelled | its status is 'Cancelled'
             start,duration       | 2028-02-19 15:00,3       | has no unit
             start,duration       | 2028-02-19 15:00,90:00   | is ambiguous
             start,duration (min) | 2028-02-19 15:00,3:00    | is ambiguous
@@ -172,6 +180,73 @@ class PublishedSheetTest {
         assertThat(errors.listMessages()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Backup?", "Back-up (Y/N)", "Backup required"})
+    void findsTheBackupColumn(String heading) throws IOException {
+        assertThat(parseText(FEED_HEADER + "start,end,%s\nm1,a,b,6,%s,yes".formatted(heading, TIMES)))
+                .extracting(ScheduleRow::backup)
+                .containsExactly(true);
+    }
+
+    @Test
+    void readsTheColumnsThatTheUserSelects() throws IOException {
+        String text = "id,Ground,Source,To,gbps,start,end\nm1,a,the league,b,6," + TIMES;
+        headingsByColumn = Map.of(Column.SOURCE, "Pitch");
+        assertThatThrownBy(() -> parseText(text))
+                .hasMessageContaining("lacks the column Pitch")
+                .hasMessageContaining("other headings are: Ground, Source");
+
+        headingsByColumn = Map.of(Column.SOURCE, "Ground");
+        assertThat(parseText(text)).extracting(ScheduleRow::source).containsExactly("a");
+    }
+
+    @Test
+    void skipsHeadingsAndTotalsButNoIncompleteFeed() throws IOException {
+        List<ScheduleRow> rows = parseText(FEED_HEADER + """
+                start,end
+                Saturday 19 February,,,,,
+                m1,a,b,6,%s
+                m2,,,,,
+                m3;a;b;6
+                Total,,,6,,
+                """.formatted(TIMES));
+
+        assertThat(rows).extracting(ScheduleRow::requestId).containsExactly("m1");
+        assertThat(errors.listMessages())
+                .singleElement()
+                .asString()
+                .startsWith("row 4:")
+                .endsWith("(also row 5)");
+    }
+
+    @Test
+    void appliesAMergedCellToEachOfItsRows() throws IOException {
+        Path file = directory.resolve("merged.xlsx");
+        List<String> lines = List.of(
+                "Match,ID,Source,Destination,Gbps,Start,End",
+                "m1,main,a,b,6," + TIMES,
+                ",iso,,b,2,,",
+                ",other,c,b,2," + TIMES);
+        try (OutputStream output = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(output, "test", "1.0")) {
+            workbook.newWorksheet("Notes").range(0, 0, 9, 0).merge();
+            Worksheet sheet = workbook.newWorksheet("Feeds");
+            for (int rowIndex = 0; rowIndex < lines.size(); rowIndex++) {
+                String[] cells = lines.get(rowIndex).split(",", -1);
+                for (int columnIndex = 0; columnIndex < cells.length; columnIndex++) {
+                    sheet.value(rowIndex, columnIndex, cells[columnIndex]);
+                }
+            }
+            List.of(0, 2, 5, 6)
+                    .forEach(columnIndex ->
+                            sheet.range(1, columnIndex, 2, columnIndex).merge());
+        }
+
+        assertThat(Table.read(file, new Table.Options(null, Map.of())).rows())
+                .extracting(row -> String.join(",", row.cells()))
+                .containsExactly(lines.get(1), "m1,iso,a,b,2," + TIMES, lines.get(3));
+    }
+
     @Test
     void asksWhichOfSeveralSchedulesToRead() throws IOException {
         Path file = writeWorkbook("Saturday", "Sunday");
@@ -226,6 +301,11 @@ class PublishedSheetTest {
     }
 
     private List<ScheduleRow> parseFile(Path file, String sheetName) {
-        return new ScheduleParser(Table.read(file, sheetName), new TimeParser(zone, null), null, errors).parseRows();
+        return new ScheduleParser(
+                        Table.read(file, new Table.Options(sheetName, headingsByColumn)),
+                        new TimeParser(zone, null),
+                        null,
+                        errors)
+                .parseRows();
     }
 }

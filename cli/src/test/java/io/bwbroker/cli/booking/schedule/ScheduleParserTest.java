@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,7 +117,7 @@ class ScheduleParserTest {
     }
 
     private List<ScheduleRow> parseRows(byte[] content, Character decimalSeparator) throws IOException {
-        Table table = Table.read(Files.write(directory.resolve("s.csv"), content), null);
+        Table table = Table.read(Files.write(directory.resolve("s.csv"), content), new Table.Options(null, Map.of()));
         return new ScheduleParser(table, new TimeParser(null, null), decimalSeparator, errors).parseRows();
     }
 }

@@ -31,11 +31,14 @@ class RevisionIT {
               - {id: s, nodes: 1, pricing: PRICING}
               - {id: a, nodes: 1, pricing: PRICING}
               - {id: t, nodes: 1, pricing: PRICING}
+              - {id: x, nodes: 1, pricing: PRICING, refund_tiers: [{min_notice_s: 0, refund_percent: 25}]}
             links:
               - {id: st, a: s, b: t, owner: s, capacity_mbps: 72000}
               - {id: sa, a: s, b: a, owner: s, capacity_mbps: 72000}
               - {id: at, a: a, b: t, owner: a, capacity_mbps: 72000}
+              - {id: xt, a: x, b: t, owner: x, capacity_mbps: 72000}
             sites:
+              - {id: annex, domain: x, capacity_mbps: 12000}
               - {id: stadium, domain: s, capacity_mbps: 144000}
               - {id: arena, domain: a, capacity_mbps: 12000}
               - {id: studio, domain: t, capacity_mbps: 1000000}
@@ -106,7 +109,9 @@ class RevisionIT {
     void booksNoPartOfAMatchThatDoesNotFit() throws Exception {
         Path file = writeSchedule("large.csv", createRows("large", 3, "arena", getTime(30, 12), "no"));
 
-        assertThat(run(1, "book " + file + " --group-by match")).contains("3 refused", "capacity");
+        assertThat(run(1, "book " + file + " --group-by match"))
+                .contains("3 refused", "capacity", "large is refused as a whole")
+                .doesNotContain("policy");
         assertThat(listBooked("large")).isEmpty();
 
         writeSchedule("large.csv", createRows("large", 2, "arena", getTime(30, 12), "no"));
@@ -182,6 +187,55 @@ class RevisionIT {
                 .contains("replaced by two, which stays booked");
         assertThat(run(0, "release two --dry-run")).contains("Refund now: 4.00 EUR");
         assertThat(run(0, "carrier statement --domain t")).containsPattern("\ns,neighbour,[1-9]\\d*,\\d+,0,0,");
+    }
+
+    @Test
+    void releasesADeletedRowWithoutLabelsOnlyIfTheEarlierResultsNameIt() throws Exception {
+        for (String requestId : List.of("old-0", "old-1", "unrelated")) {
+            run(
+                    0,
+                    "reserve %s --source stadium --destination studio --gbps 6 --duration 3h --start %s"
+                            .formatted(requestId, getTime(70, 12)));
+        }
+        Path file = Files.writeString(
+                directory.resolve("old.csv"),
+                "request_id,source,destination,gbps,start,duration\nold-0,stadium,studio,6,%s,3h"
+                        .formatted(getTime(70, 12)));
+        assertThat(run(0, "book " + file + " --sync --dry-run"))
+                .containsPattern("stay booked, such as .*old-1")
+                .contains("0 to release");
+
+        Files.writeString(directory.resolve("old.results.csv"), """
+                row,request_id,outcome,reservation_id
+                2,old-0,confirmed,s/jelvane/old-0
+                3,old-1,confirmed,s/jelvane/old-1
+                4,unrelated,changed,s/jelvane/unrelated
+                """);
+        assertThat(run(0, "book " + file + " --sync --yes")).contains("0 to add, 0 to change, 1 to release");
+
+        assertThat(run(0, "get old-1")).contains("confirmed, released");
+        assertThat(run(0, "get unrelated")).contains("confirmed, scheduled");
+    }
+
+    @Test
+    void upgradesAnExtensionThatWasBoughtWithAPriceLimit() throws Exception {
+        Path file = writeSchedule("limit.csv", createRows("limit", 1, "Stadium", getTime(80, 12), "no"));
+        run(0, "book " + file);
+        run(0, "reserve limit-0:x1 --extends limit-0 --duration 1h --max-price 14");
+        Files.writeString(file, Files.readString(file).replace(",6,", ",8,"));
+
+        assertThat(run(0, "book " + file + " --sync --dry-run")).contains("quoted cost: 16.00 EUR");
+        assertThat(run(0, "book " + file + " --sync --yes")).contains("after credits: 16.00 EUR");
+        assertThat(run(0, "list --label Match:limit --state scheduled --timezone Asia/Tokyo"))
+                .containsPattern("limit-0:r\\d +scheduled +stadium +studio +8 +\\S+T21:00:00\\+09:00");
+    }
+
+    @Test
+    void showsWhatAReplacementCarriesOver() {
+        run(0, "reserve strict --source annex --destination studio --gbps 2 --duration 1h --start " + getTime(90, 12));
+
+        assertThat(run(0, "quote --replaces strict --gbps 4"))
+                .contains("x: 25% of the unused part of 4.00 EUR; 1.50 EUR of it is carried over");
     }
 
     private static CommandResult answerSync(Path file, String answer) throws Exception {

@@ -1,0 +1,55 @@
+package io.bwbroker.cli.booking.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.DomainEndpoint;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.FederationClient.OriginResults;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The origin has answered the lookups, and then gives no answer to any request. */
+class UnknownOutcomeTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsSentRowsAsUnknownAndSendsNoMore(boolean sync) throws IOException {
+        Instant start = Instant.now().plusSeconds(3600);
+        List<ScheduleRow> rows = IntStream.range(0, 300)
+                .mapToObj(index -> new ScheduleRow(
+                        index, "r" + index, "stadium", "studio", 1, start, start.plusSeconds(60), index == 0))
+                .toList();
+        var existing = new ExistingBookings(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()));
+        var endpoint = new DomainEndpoint("a", List.of(URI.create("https://127.0.0.1:1")), Path.of("ca.pem"));
+        var federation = new FederationClient(Map.of("a", new BrokerClient(endpoint, "token")), Map.of("stadium", "a"));
+        // A closed client opens no connection, and ends each call as a timeout does.
+        federation.close();
+
+        var options = new BookingPlanner.Options("schedule", null, true, Set.of(), ZoneOffset.UTC);
+        List<BookingResult> results = sync
+                ? new PlanExecutor(federation, existing, rows)
+                        .applyPlan(new BookingPlanner(federation, existing, options).createPlan(rows))
+                : new ScheduleBooker(federation, existing, false, ZoneOffset.UTC).bookRows(rows, () -> {});
+
+        var report = new BookingReport(results, "EUR");
+        StringWriter output = new StringWriter();
+        report.printSummary(new PrintWriter(output), sync, null);
+        report.writeResults(output);
+        assertThat(report.getExitCode()).isEqualTo(2);
+        assertThat(output.toString())
+                .contains("1 skipped, 256 unknown, 44 not_sent", "Total price: 0.00 EUR", "Run the same command again")
+                .contains("0,r0,unknown,", "0,r0:backup,skipped,", "299,r299,not_sent,");
+    }
+}
