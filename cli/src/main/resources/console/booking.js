@@ -1,5 +1,5 @@
 import { callApi } from "./api.js";
-import { createBadge, createHtml, createRow, getElement, runAction } from "./dom.js";
+import { createBadge, createHtml, createRow, getElement, getInput, runAction } from "./dom.js";
 import { formatAlternatives, formatInputTime, formatMoney, formatRefundTerms, formatRefusal } from "./format.js";
 import { parseDurationS, parseLabels, parseMbps, parseMicros } from "./inputs.js";
 
@@ -7,11 +7,6 @@ import { parseDurationS, parseLabels, parseMbps, parseMicros } from "./inputs.js
 
 /** For this long, "now" means the start that was quoted. With hourly rates, each second has another price. */
 const QUOTED_START_VALIDITY_MS = 30_000;
-
-/** @param {string} id */
-function getInput(id) {
-  return getElement(id, HTMLInputElement);
-}
 
 /**
  * @param {Relations} relations
@@ -38,7 +33,7 @@ function writeParameters({
   source = "",
   destination = "",
   mbps = 0,
-  duration_s,
+  duration_s = 0,
   start,
   backup = false,
   labels = {},
@@ -95,7 +90,7 @@ function createRelatedParameters(relation, { request_id, source, destination, mb
 function renderQuoteNotes({ available, alternatives, hops, replaced_credit_micros: creditMicros }, currency) {
   return [
     available && creditMicros && `The replaced reservation is credited ${formatMoney(creditMicros, currency)}.`,
-    available && formatRefundTerms(hops),
+    available && formatRefundTerms(hops, currency),
     alternatives && formatAlternatives(alternatives),
   ].flatMap((text) => (text ? [createHtml("p", { class: "muted" }, text)] : []));
 }

@@ -129,7 +129,7 @@ function renderValues(steps) {
 export function createCalendar(owner, linkId) {
   const chart = createHtml("div");
   const values = createHtml("div");
-  const controls = createHtml("div", { class: "row" });
+  const controls = createHtml("div", { class: "row periods" });
   let fromMs = Math.floor(Date.now() / HOUR_MS) * HOUR_MS;
   let spanMs = 24 * HOUR_MS;
   /** @type {number | undefined} undefined while the owner does not answer */

@@ -50,6 +50,11 @@ export function getElement(id, type) {
   return element;
 }
 
+/** @param {string} id */
+export function getInput(id) {
+  return getElement(id, HTMLInputElement);
+}
+
 /**
  * Replaces the children of `parent` only if they differ, so that a poll does not disturb a selection. The focus
  * stays on its button, or else at its index, so that Tab can leave a list that changes every second.
@@ -66,7 +71,10 @@ export function updateChildren(parent, children) {
     parent.replaceChildren(...children);
     if (focusedIndex >= 0) {
       const buttons = [...parent.querySelectorAll("button")];
-      const sameButton = buttons.find((button) => button.textContent === focusedText);
+      const getDistance = (/** @type {HTMLButtonElement} */ button) => Math.abs(buttons.indexOf(button) - focusedIndex);
+      const [sameButton] = buttons
+        .filter((button) => button.textContent === focusedText)
+        .sort((first, second) => getDistance(first) - getDistance(second));
       (sameButton ?? buttons[focusedIndex] ?? buttons.at(-1))?.focus({ preventScroll: true });
     }
   }
@@ -125,7 +133,7 @@ export function createError(failure) {
  */
 export async function runAction(form, output, action) {
   const controls = [...form.querySelectorAll("button"), ...form.querySelectorAll("input")].filter(
-    (control) => !control.classList.contains("close"),
+    (control) => !control.classList.contains("close") && !control.disabled,
   );
   for (const control of controls) {
     control.disabled = true;
@@ -137,6 +145,7 @@ export async function runAction(form, output, action) {
   for (const control of controls) {
     control.disabled = false;
   }
+  output.scrollIntoView({ block: "nearest" });
 }
 
 /** Ignores the second click of a double click on a submit button, which may be another one by then. */

@@ -64,8 +64,27 @@ export function formatAlternatives({ max_mbps, earlier_start, later_start }) {
     : "No lower bandwidth or other start was found.";
 }
 
-/** @param {Hop[]} hops those of a quote */
-export function formatRefundTerms(hops) {
+/** @param {(Micros | undefined)[]} amounts undefined counts as 0 */
+export function sumMicros(amounts) {
+  return String(amounts.reduce((sum, micros) => sum + BigInt(micros ?? 0), 0n));
+}
+
+/**
+ * Returns each label as "name:value", except those that the command `book` sets for itself.
+ * @param {Record<string, string>} labels
+ */
+export function listUserLabels(labels) {
+  return Object.entries(labels)
+    .filter(([name]) => !name.startsWith("book."))
+    .map((label) => label.join(":"))
+    .sort();
+}
+
+/**
+ * @param {Hop[]} hops those of one or more quotes
+ * @param {string} currency
+ */
+export function formatRefundTerms(hops, currency) {
   const getTerms = (/** @type {Hop} */ hop) =>
     (hop.refund_tiers ?? [])
       .map(
@@ -73,20 +92,32 @@ export function formatRefundTerms(hops) {
           `${tier.refund_percent}%${tier.min_notice_s ? ` with ${formatNumber(tier.min_notice_s / 3600)} h notice` : ""}`,
       )
       .join(" or ");
-  const entries = [...new Set(hops.map(getTerms))].map(
-    (terms) =>
-      `${terms} (${hops
-        .filter((hop) => getTerms(hop) === terms)
-        .map((hop) => hop.domain)
-        .join(", ")})`,
-  );
-  return `Refund of unused time, without setup fees: ${entries.join("; ")}`;
+  const entries = [...new Set(hops.map(getTerms))].map((terms) => {
+    const domains = new Set(hops.filter((hop) => getTerms(hop) === terms).map((hop) => hop.domain));
+    return `${terms} (${[...domains].join(", ")})`;
+  });
+  const carriedMicros = sumMicros(hops.map((hop) => hop.carried_micros));
+  const carriedNote = ` ${formatMoney(carriedMicros, currency)} is carried over from what this replaces, and is never refunded.`;
+  return `Refund of unused time, without setup fees: ${entries.join("; ")}.${carriedMicros === "0" ? "" : carriedNote}`;
 }
 
 /** @param {Disruption} disruption */
 export function formatDisruption({ type, domain, link, reason, start, end }) {
   const time = end ? formatInterval({ start, end }) : formatTime(start);
   return [`${type} in ${domain}`, link && ` on ${link}`, `, ${time}`, reason && `: ${reason}`].join("");
+}
+
+/**
+ * Replaces the micros and Mbps in a broker's text with the units that the page uses.
+ * @param {string} text
+ */
+function convertUnits(text) {
+  return text
+    .replace(
+      /([a-z_]+)_micros=(\d+)/g,
+      (_, name, micros) => `${name.replaceAll("_", " ")} ${formatMoney(micros, "").trim()}`,
+    )
+    .replace(/\b(\d+) Mbps/g, (_, mbps) => formatGbps(Number(mbps)));
 }
 
 /** @param {Refusal} refusal */
@@ -96,8 +127,7 @@ export function formatRefusal({ reason, domain, link, rule, detail }) {
     domain && ` in ${domain}`,
     link && ` on ${link}`,
     rule && ` by rule ${rule}`,
-    detail &&
-      `: ${detail.replace(/([a-z_]+)_micros=(\d+)/g, (_, name, micros) => `${name.replaceAll("_", " ")} ${formatMoney(micros, "").trim()}`)}`,
+    detail && `: ${convertUnits(detail)}`,
   ].join("");
 }
 

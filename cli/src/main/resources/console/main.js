@@ -2,12 +2,15 @@ import { callApi, signIn } from "./api.js";
 import { enableBooking } from "./booking.js";
 import { createError, getElement, preventDoubleSubmit } from "./dom.js";
 import { formatDomains } from "./format.js";
+import { createLabelPanel } from "./label-panel.js";
 import { FederationMap } from "./map.js";
+import { MatchForm } from "./match-form.js";
 import { createDomainPanel, createLinkPanel, createSummaryPanel } from "./network-panels.js";
 import { OpenPurchases } from "./purchases.js";
 import { ReservationList } from "./reservation-list.js";
 import { createReservationPanel } from "./reservation-panel.js";
 import { StalenessMonitor } from "./staleness.js";
+import { enableStatement } from "./statement.js";
 import { createTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 1200;
@@ -36,8 +39,13 @@ async function runConsole() {
 
   /** @param {Panel} newPanel */
   function showPanel(newPanel) {
+    // On a narrow screen the details are below the map.
+    const reveal = panel !== undefined;
     panel = newPanel;
     getElement("details", HTMLElement).replaceChildren(...panel.elements);
+    if (reveal) {
+      panel.elements[0].scrollIntoView({ block: "nearest" });
+    }
     panel.update(overview);
   }
 
@@ -51,6 +59,9 @@ async function runConsole() {
     showDomain: (domainId) => showPanel(createDomainPanel(app, domainId)),
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
     showReservation: (origin, requestId, notice) => showPanel(createReservationPanel(app, origin, requestId, notice)),
+    showLabel: (label, notice) => showPanel(createLabelPanel(app, label, notice)),
+    openMatch: (label, feeds) => matchForm?.open(label, feeds),
+    openStatement: (label) => openStatement?.(label),
     openBooking: (relation, reservation) => openBooking?.(relation, reservation),
     highlight: (highlight) => map.setHighlight(highlight),
     refreshList: () => list?.refresh(),
@@ -62,6 +73,8 @@ async function runConsole() {
   const list = context.customer ? new ReservationList(app) : undefined;
   const updateTiles = createTiles(context);
   const openBooking = context.read_only ? undefined : enableBooking(app);
+  const matchForm = context.read_only ? undefined : new MatchForm(app);
+  const openStatement = context.customer ? enableStatement(app) : undefined;
   app.showSummary();
 
   // The server polls the brokers only when asked, so a hidden page puts no load on them.

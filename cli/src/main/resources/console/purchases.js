@@ -39,7 +39,7 @@ export class OpenPurchases {
 
   /**
    * Sends a purchase, or repeats the open one with the same request ID, with the limits that it first had.
-   * @template {"book" | "extend"} Operation
+   * @template {Purchase["operation"]} Operation
    * @param {Operation} operation
    * @param {string} origin
    * @param {PurchaseParameters} parameters what the user entered
@@ -114,9 +114,21 @@ export class OpenPurchases {
 
   /** @param {Purchase} purchase */
   #createRow(purchase) {
-    const { request_id: requestId, source, destination, extends: extendedId } = purchase.parameters;
+    const {
+      request_id: requestId,
+      source,
+      destination,
+      extends: extendedId,
+      label,
+      members = [],
+    } = purchase.parameters;
     const key = this.#getKey(purchase);
     const status = this.#sendingKeys.has(key) ? "pending" : (this.#statusesByKey.get(key) ?? "unknown");
+    const description = label
+      ? `${members.length} with ${label}`
+      : extendedId
+        ? `extends ${extendedId}`
+        : `${source} → ${destination}`;
     const dismissPurchase = () => {
       if (["confirmed", "refused"].includes(status) || confirm(`${requestId} may still be bought. Dismiss it?`)) {
         this.#removePurchase(purchase);
@@ -127,7 +139,7 @@ export class OpenPurchases {
       { class: "card open-purchase" },
       createBadge(status),
       createButton(requestId, () => this.#app.showReservation(purchase.origin, requestId)),
-      createHtml("span", { class: "muted" }, extendedId ? `extends ${extendedId}` : `${source} → ${destination}`),
+      createHtml("span", { class: "muted" }, description),
       this.#sendingKeys.has(key) ? "" : createButton("Dismiss", dismissPurchase, { class: "dismiss" }),
     );
   }

@@ -31,7 +31,7 @@ export function createActions(app, origin, requestId, notice) {
   const minutes = createHtml("input", {
     id: "extra-minutes",
     inputmode: "numeric",
-    value: open ? open.duration_s / 60 : 30,
+    value: (open?.duration_s ?? 1800) / 60,
   });
   const fields = [
     createHtml("label", { class: "wide" }, "Request ID of the extension", extensionId),

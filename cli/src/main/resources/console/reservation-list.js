@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createBadge, createButton, createError, createHtml, getElement, updateChildren } from "./dom.js";
-import { formatDomains, formatInterval, formatMoney, formatNumber, isServing } from "./format.js";
+import { formatDomains, formatInterval, formatMoney, formatNumber, isServing, listUserLabels } from "./format.js";
 
 /**
  * @param {ReservationPage} page
@@ -20,6 +20,21 @@ function describePage(page, staleOrigins) {
   ]
     .filter(Boolean)
     .join(" · ");
+}
+
+/**
+ * Returns the label that a row shows: the one that was searched for, or else the match, or else the first.
+ * @param {Record<string, string>} labels
+ * @param {string} searchText
+ */
+function selectLabel(labels, searchText) {
+  const texts = listUserLabels(labels);
+  const query = searchText.trim().toLowerCase();
+  return (
+    texts.find((label) => query !== "" && label.toLowerCase().includes(query)) ??
+    texts.find((label) => label.startsWith("match:")) ??
+    texts.at(0)
+  );
 }
 
 /** Shows one page of a search. The server holds the index, so the page size bounds the work here. */
@@ -106,6 +121,7 @@ export class ReservationList {
    */
   #createRow(reservation, stale) {
     const { origin, request_id } = reservation;
+    const label = selectLabel(reservation.labels, this.#search.value);
     return createHtml(
       "tr",
       stale ? { class: "stale-row", title: `${origin} does not answer` } : {},
@@ -115,10 +131,10 @@ export class ReservationList {
         createButton(request_id, () => this.#app.showReservation(origin, request_id)),
       ),
       createHtml("td", {}, createBadge(reservation.status)),
-      createHtml("td", {}, reservation.source),
-      createHtml("td", {}, reservation.destination),
+      createHtml("td", { class: "label" }, label ? createButton(label, () => this.#app.showLabel(label)) : ""),
+      createHtml("td", {}, `${reservation.source} → ${reservation.destination}`),
       createHtml("td", { class: "number" }, formatNumber(reservation.mbps / 1000)),
-      createHtml("td", {}, formatInterval(reservation)),
+      createHtml("td", { class: "time" }, formatInterval(reservation)),
       createHtml(
         "td",
         { class: "number" },

@@ -9,7 +9,15 @@ import {
   createRow,
   updateChildren,
 } from "./dom.js";
-import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusal, formatTime } from "./format.js";
+import {
+  formatDisruption,
+  formatGbps,
+  formatInterval,
+  formatMoney,
+  formatRefusal,
+  formatTime,
+  listUserLabels,
+} from "./format.js";
 import { createActions, listDependentIds } from "./reservation-actions.js";
 
 /**
@@ -57,6 +65,9 @@ function renderReservation(app, origin, reservation) {
     id && createButton(id, () => app.showReservation(origin, id));
   const createReferences = (/** @type {string[]} */ ids = []) =>
     ids.length > 0 ? createHtml("div", { class: "references" }, ...ids.map((id) => createReference(id) ?? "")) : "";
+  const labelButtons = listUserLabels(reservation.labels).map((label) =>
+    createButton(label, () => app.showLabel(label)),
+  );
   const dependentIds =
     reservation.state?.startsWith("releas") && !reservation.replaced_by ? listDependentIds(reservation) : [];
   return [
@@ -74,9 +85,8 @@ function renderReservation(app, origin, reservation) {
       Replaces: createReference(reservation.replaces),
       "Replaced by": createReference(reservation.replaced_by),
       "Not moved along": createReferences(reservation.left_behind),
-      Labels: Object.entries(reservation.labels)
-        .map((label) => label.join(":"))
-        .join(", "),
+      Labels: labelButtons.length > 0 ? createHtml("div", { class: "references" }, ...labelButtons) : "",
+      Schedule: reservation.labels["book.schedule"],
       Extensions: createReferences(reservation.extensions),
       Backups: createReferences(reservation.backups),
       Released: reservation.released_at && formatTime(reservation.released_at),

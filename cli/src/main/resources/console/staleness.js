@@ -28,8 +28,8 @@ export class StalenessMonitor {
 
   #render() {
     const stale = this.#failureText !== "" || Date.now() - this.#updateTimeMs > MAX_AGE_MS;
-    const time = new Date(this.#updateTimeMs).toISOString().slice(11, 19);
-    const text = `These figures are stale: last updated at ${time} UTC. ${this.#failureText}`;
+    const time = new Date(this.#updateTimeMs).toLocaleTimeString("en-GB");
+    const text = `These figures are stale: last updated at ${time}. ${this.#failureText}`;
     document.body.classList.toggle("stale", stale);
     updateChildren(getElement("alert", HTMLElement), stale ? [createError(text)] : []);
   }

@@ -71,6 +71,7 @@ interface Hop {
   domain: string;
   decision: string;
   charge_micros?: Micros;
+  carried_micros?: Micros;
   refund_tiers?: { min_notice_s: number; refund_percent: number }[];
 }
 interface Alternatives {
@@ -130,6 +131,7 @@ interface ReservationSummary extends Feed {
   origin: string;
   status: string;
   total_micros?: Micros;
+  labels: Record<string, string>;
 }
 interface ReservationPage {
   reservations: ReservationSummary[];
@@ -140,6 +142,30 @@ interface ReservationPage {
   loading_origin_count: number;
   failed_origins: string[];
   lagging: boolean;
+}
+interface BookedFeed {
+  reservation: Reservation;
+  extensions: Reservation[];
+  backups: BookedFeed[];
+}
+interface LabelSummary {
+  booked: Reservation[];
+  feeds: BookedFeed[];
+  other_count: number;
+  net_micros: Micros;
+}
+type GroupKind = "feeds" | "extensions";
+interface GroupMember {
+  origin: string;
+  request_id: string;
+  /** The page passes its other fields back unread. */
+  request: { max_price_micros?: Micros; protectable?: boolean };
+  quote: Quote;
+}
+interface StatementTable {
+  lines: { group: string; charge_micros: Micros; credit_micros: Micros; net_micros: Micros }[];
+  unsettled_count: number;
+  csv: string;
 }
 interface ApiResults {
   session: { token: string };
@@ -155,12 +181,19 @@ interface ApiResults {
   refund: { credit_micros: Micros };
   extension_id: string;
   release: Reservation;
+  label: LabelSummary;
+  feeds_plan: GroupMember[];
+  extensions_plan: GroupMember[];
+  book_group: Reservation[];
+  release_quote: { references: object[]; refunds: { credit_micros: Micros }[] };
+  release_all: { released: Reservation[]; remaining_ids: string[]; errors: string[] };
+  statement: StatementTable;
 }
 
-/** What the user entered for a booking or an extension. */
+/** What the user entered for a booking or an extension, or a group with the request ID of its first member. */
 interface PurchaseParameters extends Relations {
   request_id: string;
-  duration_s: number;
+  duration_s?: number;
   source?: string;
   destination?: string;
   mbps?: number;
@@ -169,9 +202,12 @@ interface PurchaseParameters extends Relations {
   labels?: Record<string, string>;
   max_price_micros?: Micros;
   extends?: string;
+  label?: string;
+  kind?: GroupKind;
+  members?: object[];
 }
 interface Purchase {
-  operation: "book" | "extend";
+  operation: "book" | "extend" | "book_group";
   origin: string;
   parameters: PurchaseParameters;
   limits: object;
@@ -199,6 +235,9 @@ interface App {
   showDomain(domainId: string): void;
   showLink(linkId: string): void;
   showReservation(origin: string, requestId: string, notice?: string): void;
+  showLabel(label: string, notice?: string): void;
+  openMatch(label: string, feeds: BookedFeed[]): void;
+  openStatement(label?: string): void;
   openBooking(relation: keyof Relations, reservation: Reservation): void;
   highlight(highlight?: MapHighlight): void;
   refreshList(): void;

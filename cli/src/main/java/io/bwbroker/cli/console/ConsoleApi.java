@@ -29,6 +29,7 @@ final class ConsoleApi {
     private final List<DomainMonitor> monitors;
     private final ReservationIndex index;
     private final Purchases purchases;
+    private final LabelCalls labelCalls;
 
     ConsoleApi(Viewer viewer) {
         this.viewer = viewer;
@@ -46,6 +47,7 @@ final class ConsoleApi {
                 .toList();
         this.index = new ReservationIndex(origins);
         this.purchases = new Purchases(viewer, index);
+        this.labelCalls = new LabelCalls(viewer, index);
     }
 
     Object handleCall(String operation, Parameters parameters) {
@@ -64,6 +66,13 @@ final class ConsoleApi {
             case "book" -> purchases.bookFeed(parameters);
             case "extend" -> purchases.extendReservation(parameters);
             case "release" -> releaseReservation(parameters);
+            case "label" -> labelCalls.summarizeLabel(parameters);
+            case "feeds_plan" -> labelCalls.planFeeds(parameters);
+            case "extensions_plan" -> labelCalls.planExtensions(parameters);
+            case "book_group" -> labelCalls.bookGroup(parameters);
+            case "release_quote" -> labelCalls.quoteRelease(parameters);
+            case "release_all" -> labelCalls.releaseAll(parameters);
+            case "statement" -> labelCalls.createStatement(parameters);
             default -> throw new HttpException(404, "there is no call " + operation);
         };
     }

@@ -30,7 +30,9 @@ import java.util.regex.Pattern;
  */
 public final class ConsoleServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
-    private static final int MAX_BODY_BYTES = 16 << 10;
+    /** The limit of a broker for a group. */
+    private static final int MAX_BODY_BYTES = 256 << 10;
+
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
     private static final Pattern ASSET_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
     private static final Map<String, String> MEDIA_TYPES =

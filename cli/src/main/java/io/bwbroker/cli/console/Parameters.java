@@ -1,7 +1,11 @@
 package io.bwbroker.cli.console;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.client.Json;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,13 @@ record Parameters(JsonNode body) {
     int getCount(String field) {
         if (!body.path(field).isInt() || body.path(field).asInt() < 0) {
             throw new HttpException(400, field + " must be an integer from 0 to " + Integer.MAX_VALUE);
+        }
+        return body.path(field).asInt();
+    }
+
+    long getInteger(String field) {
+        if (!body.path(field).isInt()) {
+            throw new HttpException(400, field + " must be a 32-bit integer");
         }
         return body.path(field).asInt();
     }
@@ -54,6 +65,30 @@ record Parameters(JsonNode body) {
             throw new HttpException(400, field + " must be an object");
         }
         return new Parameters(body.path(field));
+    }
+
+    List<Parameters> getObjects(String field) {
+        JsonNode array = body.path(field);
+        if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isObject)) {
+            throw new HttpException(400, field + " must be a non-empty array of objects");
+        }
+        return array.valueStream().map(Parameters::new).toList();
+    }
+
+    <T> T getValue(String field, Class<T> type) {
+        try {
+            return Json.MAPPER.treeToValue(body.required(field), type);
+        } catch (JsonProcessingException | IllegalArgumentException failure) {
+            throw new HttpException(400, field + " must be a valid " + type.getSimpleName());
+        }
+    }
+
+    ZoneId getZone(String field) {
+        try {
+            return ZoneId.of(getText(field));
+        } catch (DateTimeException failure) {
+            throw new HttpException(400, field + " must be a time zone such as Europe/London");
+        }
     }
 
     Instant getTime(String field) {

@@ -1,9 +1,9 @@
 package io.bwbroker.cli.console;
 
+import io.bwbroker.cli.booking.Lineage;
+import io.bwbroker.cli.booking.PriceLimits;
 import io.bwbroker.cli.booking.schedule.BookCommand;
 import io.bwbroker.client.BrokerClient;
-import io.bwbroker.client.BrokerException;
-import io.bwbroker.client.OutcomeUnknownException;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
@@ -18,15 +18,11 @@ import org.jspecify.annotations.Nullable;
  * be unused, so that an earlier outcome is never shown as a new one.
  */
 record Purchases(Viewer viewer, ReservationIndex index) {
-    /** Leaves room for the suffix of an extension in a request ID of 128 characters. */
-    private static final int MAX_PREFIX_LENGTH = 120;
-
     /** Returns the quote of the primary path, followed by that of the backup if one is requested. */
     List<Quote> quoteFeed(Parameters parameters) {
-        BrokerClient origin = viewer.requireOrigin(findOrigin(parameters));
+        BrokerClient origin = viewer.requireOrigin(viewer.findOrigin(parameters.getText("source")));
         boolean backup = parameters.getFlag("backup");
-        Quote primary = origin.quote(
-                createRequest(parameters).protectable(backup).build().withAlternatives());
+        Quote primary = quoteRequest(origin, createRequest(parameters).protectable(backup));
         List<Quote> quotes = new ArrayList<>(List.of(primary));
         if (backup && primary.available()) {
             quotes.add(origin.quote(createRequest(parameters)
@@ -39,7 +35,7 @@ record Purchases(Viewer viewer, ReservationIndex index) {
 
     /** Returns the primary reservation, followed by the backup if one is requested. */
     List<Reservation> bookFeed(Parameters parameters) {
-        BrokerClient origin = viewer.requireWritableOrigin(findOrigin(parameters));
+        BrokerClient origin = viewer.requireWritableOrigin(viewer.findOrigin(parameters.getText("source")));
         String requestId = parameters.getText("request_id");
         String backupId = requestId + BookCommand.BACKUP_SUFFIX;
         boolean backup = parameters.getFlag("backup");
@@ -82,25 +78,22 @@ record Purchases(Viewer viewer, ReservationIndex index) {
     String findExtensionId(Parameters parameters) {
         BrokerClient origin = viewer.requireOrigin(parameters.getText("origin"));
         String feedId = parameters.getText("request_id").replaceFirst(":x\\d{1,6}$", "");
-        String prefix = feedId.substring(0, Math.min(feedId.length(), MAX_PREFIX_LENGTH)) + ":x";
         int number = 1;
-        while (origin.get(prefix + number).isPresent()) {
+        while (origin.get(Lineage.createRelatedId(feedId, "x" + number)).isPresent()) {
             number++;
         }
-        return prefix + number;
+        return Lineage.createRelatedId(feedId, "x" + number);
     }
 
-    private String findOrigin(Parameters parameters) {
-        try {
-            return viewer.requireCustomer().findOrigin(parameters.getText("source"));
-        } catch (OutcomeUnknownException failure) {
-            throw failure;
-        } catch (BrokerException failure) {
-            throw new HttpException(400, String.valueOf(failure.getMessage()));
-        }
+    /** Quotes {@code request}, with alternatives if it lacks capacity. See {@link PriceLimits} for its price limit. */
+    static Quote quoteRequest(BrokerClient origin, ReservationRequest.Builder request) {
+        Quote quote = PriceLimits.quoteAndRaiseLimit(origin, request);
+        return quote.refusal() != null && quote.refusal().reason().equals("capacity")
+                ? origin.quote(request.build().withAlternatives())
+                : quote;
     }
 
-    private static void checkUnused(BrokerClient origin, Parameters parameters, List<String> requestIds) {
+    static void checkUnused(BrokerClient origin, Parameters parameters, List<String> requestIds) {
         for (String requestId : requestIds) {
             if (!parameters.getFlag("retry") && origin.get(requestId).isPresent()) {
                 throw new HttpException(409, "The request ID " + requestId + " is already used. Nothing was bought.");
@@ -117,7 +110,7 @@ record Purchases(Viewer viewer, ReservationIndex index) {
                 .build();
     }
 
-    private static @Nullable Long findMaxPrice(Parameters parameters) {
+    static @Nullable Long findMaxPrice(Parameters parameters) {
         return parameters.hasField("max_price_micros") ? parameters.getMicros("max_price_micros") : null;
     }
 

@@ -54,7 +54,8 @@ final class ReservationIndex {
             long mbps,
             Instant start,
             Instant end,
-            @Nullable Long totalMicros) {}
+            @Nullable Long totalMicros,
+            Map<String, String> labels) {}
 
     /** {@code pageIndex} is the requested one, or the last if that does not exist. */
     record Page(
@@ -210,7 +211,8 @@ final class ReservationIndex {
                 reservation.mbps(),
                 reservation.start(),
                 reservation.end(),
-                reservation.isConfirmed() ? reservation.totalMicros() : null);
+                reservation.isConfirmed() ? reservation.totalMicros() : null,
+                Map.copyOf(reservation.labels()));
         String searchText = String.join(
                 " ",
                 reservation.reservationId(),

@@ -4,9 +4,11 @@ import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.OutcomeUnknownException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,6 +89,16 @@ record Viewer(
             throw new HttpException(403, "this view has no customer token");
         }
         return federation;
+    }
+
+    String findOrigin(String site) {
+        try {
+            return requireCustomer().findOrigin(site);
+        } catch (OutcomeUnknownException failure) {
+            throw failure;
+        } catch (BrokerException failure) {
+            throw new HttpException(400, String.valueOf(failure.getMessage()));
+        }
     }
 
     BrokerClient requireOrigin(String origin) {

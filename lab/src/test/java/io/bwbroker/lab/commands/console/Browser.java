@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
-import org.openqa.selenium.ElementNotInteractableException;
+import org.openqa.selenium.InvalidElementStateException;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
@@ -50,13 +52,14 @@ final class Browser implements AutoCloseable {
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
                         .usingDriverExecutable(driverFile.get())
+                        .withTimeout(TIMEOUT)
                         .build(),
                 options);
         driver.get(url);
     }
 
     void click(String selector) throws InterruptedException {
-        retryUntilSuccess(() -> findElement(selector).click());
+        retryUntilSuccess(() -> findEnabledElement(selector).click());
     }
 
     /** Sends the event directly, since the centre of a curve's bounding box is not on the curve. */
@@ -72,10 +75,31 @@ final class Browser implements AutoCloseable {
         });
     }
 
+    /** Sets a date field or a selection, whose keys depend on the locale. */
+    void setValue(String selector, String value) throws InterruptedException {
+        retryUntilSuccess(() -> driver.executeScript("""
+                arguments[0].value = arguments[1];
+                for (const type of ['input', 'change']) arguments[0].dispatchEvent(new Event(type, {bubbles: true}));
+                """, findEnabledElement(selector), value));
+    }
+
+    void focus(String selector) throws InterruptedException {
+        retryUntilSuccess(() -> driver.executeScript("arguments[0].focus()", findElement(selector)));
+    }
+
+    /** Resizes the viewport to {@code widthPixels}, and returns by how much the page is wider. */
+    long measureOverflowPixels(int widthPixels) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", widthPixels, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+        return (Long) driver.executeScript(
+                "return document.documentElement.scrollWidth - document.documentElement.clientWidth");
+    }
+
     /** Clicks twice at one position, slowly enough for the first click to get its answer. */
     void doubleClick(String selector) throws InterruptedException {
         retryUntilSuccess(() -> new Actions(driver)
-                .moveToElement(findElement(selector))
+                .moveToElement(findEnabledElement(selector))
                 .click()
                 .pause(Duration.ofMillis(400))
                 .click()
@@ -83,7 +107,8 @@ final class Browser implements AutoCloseable {
     }
 
     /** Returns the text of the dialog. */
-    String acceptDialog() {
+    String acceptDialog() throws InterruptedException {
+        retryUntilSuccess(() -> driver.switchTo().alert());
         Alert dialog = driver.switchTo().alert();
         String text = dialog.getText();
         dialog.accept();
@@ -113,6 +138,11 @@ final class Browser implements AutoCloseable {
         retryUntilSuccess(() -> assertThat(findElement(selector).getText()).containsPattern("(?s)" + pattern));
     }
 
+    void awaitValue(String selector, String pattern) throws InterruptedException {
+        retryUntilSuccess(
+                () -> assertThat(findElement(selector).getDomProperty("value")).matches(pattern));
+    }
+
     void awaitCount(String selector, int expectedCount) throws InterruptedException {
         retryUntilSuccess(() -> assertThat(driver.findElements(By.cssSelector(selector)))
                 .as(selector)
@@ -136,6 +166,13 @@ final class Browser implements AutoCloseable {
         return driver.findElement(By.cssSelector(selector));
     }
 
+    /** A click on a disabled element does nothing, and reports no error. */
+    private WebElement findEnabledElement(String selector) {
+        WebElement element = findElement(selector);
+        assertThat(element.isEnabled()).as("%s is enabled", selector).isTrue();
+        return element;
+    }
+
     private static void retryUntilSuccess(Runnable step) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
@@ -145,7 +182,8 @@ final class Browser implements AutoCloseable {
             } catch (AssertionError
                     | NoSuchElementException
                     | StaleElementReferenceException
-                    | ElementNotInteractableException _) {
+                    | InvalidElementStateException
+                    | NoAlertPresentException _) {
                 Thread.sleep(100);
             }
         }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** The console buys once, spends no more than it showed, and marks what it does not know. */
 class ConsoleAccuracyIT {
-    /** The two routes from a to t differ in price, and d has no diverse route. Each test books to its own destination site. */
+    /** The two routes from a to t differ in price, and d has no diverse route. Each test books to its own destination site, and only one is over 90% full. */
     private static final String TOPOLOGY = """
             currency: EUR
             customers: [{id: jelvane}]
@@ -51,7 +51,7 @@ class ConsoleAccuracyIT {
               - {id: quoted, domain: t, CAPACITY}
               - {id: repriced, domain: t, CAPACITY}
               - {id: extended, domain: t, CAPACITY}
-              - {id: changed, domain: t, capacity_mbps: 16000}
+              - {id: changed, domain: t, capacity_mbps: 18000}
               - {id: failed, domain: t, CAPACITY}
               - {id: typed, domain: t, CAPACITY}
               - {id: local, domain: a, CAPACITY}
@@ -99,7 +99,7 @@ class ConsoleAccuracyIT {
         browser.click("#backup");
         browser.doubleClick("#book");
         browser.awaitText("#booking-result", "confirmed.*refused Backup: no_route.*booked without a backup");
-        browser.click("#book");
+        browser.awaitCount("#book:disabled", 1);
 
         assertThat(listReservations("single")).hasSize(2);
     }
@@ -205,7 +205,7 @@ class ConsoleAccuracyIT {
         browser.click("#change");
         browser.typeText("#gbps", "20");
         browser.click("#book");
-        browser.awaitText("#booking-result", "refused capacity.*would fit: 16 Gbps");
+        browser.awaitText("#booking-result", "refused capacity.*would fit: 18 Gbps");
         browser.typeText("#gbps", "8");
         browser.typeText("#labels", "match:cup");
         browser.click("#quote");
@@ -228,11 +228,6 @@ class ConsoleAccuracyIT {
                         && feed.end().equals(original.end()));
         browser.typeText("#search", "match:cup");
         browser.awaitCount("#list tr", 3);
-
-        // The two feeds fill their access link, and another test counts the full links.
-        listReservations("changed").stream()
-                .filter(Reservation::isBooked)
-                .forEach(feed -> origin.release(feed.requestId()));
     }
 
     @Test
@@ -297,7 +292,7 @@ class ConsoleAccuracyIT {
         browser.awaitText("#details", "^Busiest.*maintained access maintenance.95%");
         browser.awaitText("#full-links strong", "^1$");
         browser.awaitText("#maintained-links", "\n1\n0 with less capacity now");
-        browser.click("#details .load-row button");
+        browser.clickButton("#details", "maintained");
         browser.awaitText("#details", "Capacity now.20 Gbps.Maintenance.8 Gbps, .*Peak utilization.95%");
         browser.awaitCount(".calendar .maintenance", 1);
     }
@@ -367,6 +362,7 @@ class ConsoleAccuracyIT {
     private void openReservation(String requestId) throws InterruptedException {
         browser.clickButton("#list", requestId);
         browser.awaitText("#details", "^" + requestId + "\n.*Extra minutes");
+        browser.awaitValue("#extension-id", ".+");
     }
 
     private static List<Node> listOriginNodes() {

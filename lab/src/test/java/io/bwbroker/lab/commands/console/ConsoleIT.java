@@ -71,7 +71,7 @@ class ConsoleIT {
 
             browser.reloadPage();
             browser.awaitText("#details", "arena access.60%");
-            browser.click("#details .load-row button");
+            browser.clickButton("#details", "arena");
             browser.awaitText("#details", "Peak committed.6 Gbps");
             browser.awaitCount(".calendar .capacity", 1);
             browser.typeText("#search", "FINAL arena");
@@ -170,7 +170,7 @@ class ConsoleIT {
             assertThat(call(server, token, "search", "{")).startsWith("HTTP/1.1 400");
             assertThat(call(server, token, "search", "{'text': '', 'status': '', 'page': -1}"))
                     .contains("400", "page must be");
-            assertThat(call(server, token, "search", " ".repeat(20_000))).startsWith("HTTP/1.1 413");
+            assertThat(call(server, token, "search", " ".repeat(300_000))).startsWith("HTTP/1.1 413");
             assertThat(send(server, "GET / HTTP/1.1\r\nHost: rebound.invalid", ""))
                     .startsWith("HTTP/1.1 403");
             assertThat(send(server, "GET / HTTP/1.1\r\nHost: localhost\r\nOrigin: http://other.invalid", ""))
