@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -69,22 +70,23 @@ public record GroupHandler(
                 throw new InvalidInputException(
                         Reply.Kind.NOT_FOUND, "group_id", "this origin has no group " + groupId);
             }
-            loadKeys(
-                    listMemberKeys(group).iterator(),
-                    call,
-                    () -> answerAfter(group, customers::findUncertainCompletion, call));
+            loadKeys(listMemberKeys(group).iterator(), call, () -> {
+                if (listMembers(group).size() < group.getRequestIdsCount()) {
+                    throw new InvalidInputException(
+                            Reply.Kind.NOT_FOUND,
+                            "group_id",
+                            "this origin has lost members of " + groupId + "; repeat its request");
+                }
+                answerAfter(group, customers::findUncertainCompletion, call);
+            });
         });
     }
 
     private void startOrJoin(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
         Group stored = log.findGroup(createKey(group));
         List<Reservation> existing = listMembers(group);
-        if (stored == null && existing.isEmpty()) {
-            startGroup(group, requests, call);
-            return;
-        }
         for (Reservation member : existing) {
-            if (!member.getGroupId().equals(group.getGroupId())) {
+            if (stored == null || !member.getGroupId().equals(group.getGroupId())) {
                 throw new InvalidInputException(
                         Reply.Kind.PARAMETER_MISMATCH,
                         "request_id",
@@ -92,24 +94,33 @@ public record GroupHandler(
             }
             RequestSyntax.checkRepetition(member, Objects.requireNonNull(requests.get(member.getRequestId())));
         }
-        if (existing.size() != (stored == null ? group : stored).getRequestIdsCount()
-                || existing.size() != requests.size()) {
+        if (stored != null && !hasSameMembers(stored, requests.keySet())) {
             throw new InvalidInputException(
                     Reply.Kind.PARAMETER_MISMATCH,
                     "group_id",
                     group.getGroupId() + " was used with other reservations");
         }
-        if (stored == null) {
-            // A restore recovers the members, but not the list of them.
-            log.append(LogRecord.newBuilder().setGroup(group));
+        if (existing.size() == requests.size()) {
+            answerAfter(group, this::findPendingOperation, call);
+        } else {
+            startMissingMembers(group, requests, call);
         }
-        answerAfter(group, this::findPendingOperation, call);
     }
 
-    private void startGroup(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+    /** An empty request ID in {@code stored} matches any. */
+    private static boolean hasSameMembers(Group stored, Set<String> requestIds) {
+        return stored.getRequestIdsCount() == requestIds.size()
+                && stored.getRequestIdsList().stream().allMatch(id -> id.isEmpty() || requestIds.contains(id));
+    }
+
+    /** All members are missing, or those that no neighbour has returned in a recovery. */
+    private void startMissingMembers(
+            Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
         RequestResolver resolver = coordinator.getResolver();
         List<Reservation> members = new ArrayList<>();
-        requests.forEach((requestId, request) -> runForMember(
+        Map<String, ReservationRequest> missing = Maps.filterKeys(
+                requests, id -> log.findReservation(StoreKeys.createReservationKey(group.getCustomer(), id)) == null);
+        missing.forEach((requestId, request) -> runForMember(
                 requestId,
                 () -> members.add(resolver.resolve(group.getCustomer(), requestId, request).toBuilder()
                         .setGroupId(group.getGroupId())
@@ -190,7 +201,7 @@ public record GroupHandler(
     }
 
     private void answerPending(Group group, PendingCall<GroupStatus> call) {
-        if (log.findGroup(createKey(group)) != null) {
+        if (listMembers(group).size() == group.getRequestIdsCount()) {
             answerAfter(group, customers::findUncertainCompletion, call);
         }
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -11,6 +12,8 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -94,9 +97,8 @@ final class GroupSetup {
                     GroupSetup.this.permit,
                     GroupSetup.this.deadline);
             this.member = member;
-            this.attemptContext = member.sequential
-                    ? AttemptContext.newBuilder().setSiblings(listSiblings()).build()
-                    : AttemptContext.getDefaultInstance();
+            AttemptContext.Builder context = AttemptContext.newBuilder().setOriginReceipt(ByteString.EMPTY);
+            this.attemptContext = (member.sequential ? context.setSiblings(listSiblings()) : context).build();
         }
 
         @Override
@@ -353,7 +355,15 @@ final class GroupSetup {
     }
 
     private void decideGroup() {
-        long byteCount = 0;
+        Reservation first = members.getFirst().reservation;
+        Group group = Objects.requireNonNull(coordinator
+                        .getLog()
+                        .findGroup(StoreKeys.createGroupKey(first.getCustomer(), first.getGroupId())))
+                .toBuilder()
+                .addAllDecidedSequences(listSiblings().getSequencesList())
+                .build();
+        // Each receipt lists the sequences, as offsets of at most 4 bytes.
+        long byteCount = group.getSerializedSize() + 4L * group.getDecidedSequencesCount() * members.size();
         for (Member member : members) {
             Vote vote = Objects.requireNonNull(member.vote);
             // The commit record repeats the offers, and its receipt the request.
@@ -377,16 +387,17 @@ final class GroupSetup {
             return;
         }
         roundCount++;
-        coordinator
-                .getLog()
-                // A root is decided before the extensions that it lists.
-                .appendAtomically(() -> members.stream()
-                        .sorted(Comparator.comparing(
-                                member -> !member.reservation.getRootRequestId().isEmpty()))
-                        .forEach(member -> {
-                            Vote vote = Objects.requireNonNull(member.vote);
-                            coordinator.decideAttempt(member, vote.local, vote.offers, vote.accepted);
-                        }));
+        coordinator.getLog().appendAtomically(() -> {
+            coordinator.getLog().append(LogRecord.newBuilder().setGroup(group));
+            // A root is decided before the extensions that it lists.
+            members.stream()
+                    .sorted(Comparator.comparing(
+                            member -> !member.reservation.getRootRequestId().isEmpty()))
+                    .forEach(member -> {
+                        Vote vote = Objects.requireNonNull(member.vote);
+                        coordinator.decideAttempt(member, vote.local, vote.offers, vote.accepted);
+                    });
+        });
         coordinator.getLog().runWhenAllDurable(permit::release);
     }
 

@@ -16,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a reservation that this origin has lost, or its release, from the receipt that a neighbour has returned. */
 public record ReservationRebuilder(Coordinator coordinator) {
+    /** {@code downstreamOffers} are those of the attempt for which this origin has sealed {@code receipt}. */
+    public static boolean isWithinPriceLimit(CommitReceipt receipt, List<Offer> downstreamOffers) {
+        return Offers.isWithinPriceLimit(receipt.getReservation(), listOffers(receipt, downstreamOffers));
+    }
+
+    /** Returns whether the request of {@code local} has no outcome, and no operation that could give it one. */
+    public boolean isUndecided(LocalAttempt local) {
+        String requestId = local.attempt().getRequestId();
+        Reservation reservation = findReservation(local, requestId);
+        return (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED)
+                && coordinator.findOperation(createKey(local, requestId)) == null;
+    }
+
     /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
     public @Nullable String findConflict(LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary) {
         if (coordinator.findOperation(createKey(local, local.attempt().getRequestId())) != null) {
@@ -43,12 +56,10 @@ public record ReservationRebuilder(Coordinator coordinator) {
             LocalAttempt local, CommitReceipt receipt, Segment segment, String replacementId) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
         if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
-            List<Offer> offers = new ArrayList<>(List.of(receipt.getOffer()));
-            offers.addAll(segment.getDownstreamOffersList());
             reservation = Offers.addPrices(
                             ReservationReceipts.expand(receipt.getReservation(), local),
                             local.attempt().getDomainsList(),
-                            offers)
+                            listOffers(receipt, segment.getDownstreamOffersList()))
                     .build();
         } else if (!reservation.getAttempt().equals(local.key())) {
             coordinator
@@ -67,6 +78,12 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .build();
         }
         return coordinator.getRelations().createRecord(reservation);
+    }
+
+    private static List<Offer> listOffers(CommitReceipt receipt, List<Offer> downstreamOffers) {
+        List<Offer> offers = new ArrayList<>(List.of(receipt.getOffer()));
+        offers.addAll(downstreamOffers);
+        return offers;
     }
 
     private @Nullable Reservation findReservation(LocalAttempt local, String requestId) {

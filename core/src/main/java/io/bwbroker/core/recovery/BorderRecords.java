@@ -43,7 +43,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                         .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList());
             }
         } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
-            record.setContext(hold.getContext().toBuilder().clearSiblings());
+            record.setContext(hold.getContext().toBuilder().clearOriginReceipt());
         }
         return record.addAllOffers(segment.getDownstreamOffersList()).build();
     }
@@ -75,6 +75,10 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             }
         }
         return null;
+    }
+
+    ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {
+        return sealer.sealCommit(computeMac(local, receipt.getOffer(), downstreamOffers), receipt);
     }
 
     private @Nullable VerifiedRecord verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts) {

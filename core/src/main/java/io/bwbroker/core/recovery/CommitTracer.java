@@ -8,9 +8,10 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Trace;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Finds out whether any downstream domain has committed an attempt that this domain may have lost. The next domain's
@@ -26,10 +27,10 @@ final class CommitTracer {
     private final BorderChannel channel;
     private final BorderRecords records;
     private final Participant participant;
-    private final Consumer<LocalAttempt> uncommittedListener;
+    private final BiConsumer<LocalAttempt, ByteString> uncommittedListener;
     private int pendingPrefetchCount;
 
-    /** {@code uncommittedListener} receives the attempts of this domain's traces that no downstream domain has committed. */
+    /** {@code uncommittedListener} receives the attempts of this domain's traces that no downstream domain has committed, each with its {@code origin_receipt}. */
     CommitTracer(
             DomainState state,
             LeaderLog log,
@@ -37,7 +38,7 @@ final class CommitTracer {
             BorderChannel channel,
             BorderRecords records,
             Participant participant,
-            Consumer<LocalAttempt> uncommittedListener) {
+            BiConsumer<LocalAttempt, ByteString> uncommittedListener) {
         this.state = state;
         this.log = log;
         this.reader = reader;
@@ -77,7 +78,7 @@ final class CommitTracer {
             return;
         }
         if (trace.getInitiatorIndex() == local.index()) {
-            uncommittedListener.accept(local);
+            uncommittedListener.accept(local, trace.getOriginReceipt());
         } else if (!local.isOrigin()) {
             sendUncommitted(local, trace);
         }
@@ -115,7 +116,11 @@ final class CommitTracer {
     }
 
     private void sendUncommitted(LocalAttempt local, Trace trace) {
+        Hold hold = participant.findHold(local);
+        Trace.Builder answer = trace.toBuilder()
+                .setOriginReceipt(
+                        hold == null ? ByteString.EMPTY : hold.getContext().getOriginReceipt());
         channel.sendMessage(
-                local.getUpstreamDomain(), BorderMessage.newBuilder().setTraceUncommitted(trace));
+                local.getUpstreamDomain(), BorderMessage.newBuilder().setTraceUncommitted(answer));
     }
 }

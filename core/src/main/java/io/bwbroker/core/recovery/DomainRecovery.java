@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Scans the neighbours that the replicated {@code RecoveryState} does not list as recovered, and ends the suspension. */
 final class DomainRecovery {
     private static final int MAX_REPORTED_CONFLICTS = 100;
+    /** Long enough for several inquiries of a neighbour, whose traces bring it the commits that only a later domain has. */
+    private static final long SIBLING_SEARCH_MS = 3000;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -33,6 +35,8 @@ final class DomainRecovery {
     private final Runnable progressListener;
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<String, NeighbourScan> scansByNeighbour = new TreeMap<>();
+    /** When the last page of a neighbour's first scan arrived. */
+    private long lastFirstScanMs;
 
     /** {@code progressListener} runs whenever records may have been adopted, or the state may have changed. */
     DomainRecovery(
@@ -92,6 +96,12 @@ final class DomainRecovery {
         return isSuspended()
                 ? getNeighbours().stream().filter(this::awaitsFirstScan).collect(Collectors.toSet())
                 : Set.of();
+    }
+
+    /** Returns whether a neighbour may yet return a committed member of a group whose other members are only held. */
+    boolean mayFindSibling() {
+        return !listUnscannedNeighbours().isEmpty()
+                || (isSuspended() && scheduler.getMonotonicMs() - lastFirstScanMs < SIBLING_SEARCH_MS);
     }
 
     /** Two neighbours that recover from each other each add 1 to the other's depth, until no path could be longer. */
@@ -171,6 +181,9 @@ final class DomainRecovery {
 
     /** Returns whether {@code page} was expected. */
     boolean onPage(String neighbourId, ScanPage page) {
+        if (awaitsFirstScan(neighbourId)) {
+            lastFirstScanMs = scheduler.getMonotonicMs();
+        }
         NeighbourScan scan = scansByNeighbour.get(neighbourId);
         boolean expected = scan != null && scan.onPage(page);
         if (expected && page.getLast()) {

@@ -34,15 +34,19 @@ record RecordAdopter(
         BrokerEnvironment environment,
         Participant participant,
         ReservationRebuilder reservations,
-        RecoveredReplacements replacements) {
+        RecoveredReplacements replacements,
+        RecoveredGroups groups) {
     /**
      * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
-     * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit.
+     * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit. The {@code COMMIT}
+     * of a group's member follows the origin's segment.
      */
     boolean provesLoss(VerifiedRecord record, String neighbourId) {
         LocalAttempt local = record.local();
         Segment segment = log.findSegment(local.key());
-        if (segment == null ? participant.findHold(local) == null : !segment.hasHold()) {
+        if (segment == null
+                ? participant.findHold(local) == null || record.receipt().hasGroup()
+                : !segment.hasHold()) {
             return segment == null;
         }
         boolean released = segment != null && segment.hasReleasedAtS();
@@ -64,6 +68,9 @@ record RecordAdopter(
         Segment existing = log.findSegment(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
+        }
+        if (existing == null && record.receipt().hasGroup()) {
+            groups.recordMember(record);
         }
         if (existing == null && replacements.awaitReplacedSegment(record)) {
             return "the reservation that it replaces is not recovered";

@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
@@ -19,6 +20,7 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.WitnessTable;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -56,6 +58,7 @@ public final class RollbackGuard implements SignalFilter {
     private final BorderChannel channel;
     private final BorderRecords records;
     private final RecoveredReplacements replacements;
+    private final RecoveredGroups groups;
     private final RecordAdopter adopter;
     private final WitnessWait witnessWait;
     private final DomainRecovery recovery;
@@ -88,8 +91,10 @@ public final class RollbackGuard implements SignalFilter {
         channel = new BorderChannel(environment);
         records = new BorderRecords(state.getDomainId(), state.getHeader());
         replacements = new RecoveredReplacements(state, log);
-        adopter = new RecordAdopter(
-                state, log, clockGuard, environment, participant, new ReservationRebuilder(coordinator), replacements);
+        ReservationRebuilder reservations = new ReservationRebuilder(coordinator);
+        groups = new RecoveredGroups(log, environment, records, reservations);
+        adopter =
+                new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
         witnessWait = new WitnessWait(scheduler, environment);
         recovery = new DomainRecovery(
                 state, log, scheduler, environment, channel, records, adopter, this::onRecoveryProgress);
@@ -228,6 +233,7 @@ public final class RollbackGuard implements SignalFilter {
             case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal);
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local, signal);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local, signal);
+            case HELD, REFUSED -> !active && interceptVote(local, signal);
             // The scan may bring the time at which the lost state has released.
             case RELEASE -> recovery.awaitsFirstScan(local.getUpstreamDomain());
             default -> false;
@@ -292,13 +298,29 @@ public final class RollbackGuard implements SignalFilter {
                 || (local.isOrigin() && local.attempt().getTerm() > log.getTerm());
     }
 
-    private void onUncommittedAttempt(LocalAttempt local) {
+    private void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
         if (local.isOrigin()) {
-            log.getOpenEntry().runWhenDurable(() -> participant.abortUnknownAttempt(local));
+            CommitReceipt receipt = recovery.isPending(local.getDownstreamDomain())
+                    ? records.sealer().openHold(local.key(), originReceipt)
+                    : null;
+            if (receipt == null || !(groups.requestVotes(local, receipt) || recovery.mayFindSibling())) {
+                abortUnknownAttempt(local);
+            }
         } else if (needsTrace(local) && participant.findHold(local) == null && local.isCanonical()) {
-
             participant.answerRecover(local);
         }
+    }
+
+    private boolean interceptVote(LocalAttempt local, Signal signal) {
+        boolean awaited = groups.awaitsVotes(local);
+        if (awaited && !groups.commitMember(local, signal)) {
+            abortUnknownAttempt(local);
+        }
+        return awaited;
+    }
+
+    private void abortUnknownAttempt(LocalAttempt local) {
+        log.getOpenEntry().runWhenDurable(() -> participant.abortUnknownAttempt(local));
     }
 
     /** The receipt shows that this domain has committed its hold once, and that a failover has lost the record. */

@@ -7,7 +7,6 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
@@ -26,7 +25,7 @@ record CommitHandler(
         BrokerEnvironment environment,
         SignalSender sender,
         OfferSigner signer,
-        ReceiptSealer sealer,
+        CommitReceipts commitReceipts,
         ReleaseHandler releases) {
     /** {@code offers} starts with this domain's own. */
     void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
@@ -115,19 +114,13 @@ record CommitHandler(
         if (participation.local.isLast()) {
             return upstreamReceipts;
         }
-        CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(participation.hold.getOffer());
-        if (participation.hold.hasReplacement()) {
-            receipt.setContext(participation.hold.getContext().toBuilder()
-                            .clearReplacementProofs()
-                            .clearSiblings())
-                    .setReplacedCreditMicros(participation.hold.getReplacement().getCreditMicros());
-        }
-        if (record.hasReservation()) {
-            receipt.setReservation(ReservationReceipts.reduce(record.getReservation()));
-        }
         List<ByteString> receipts = new ArrayList<>(upstreamReceipts.size() + 1);
         receipts.addAll(upstreamReceipts);
-        receipts.add(sealer.sealCommit(offerMac, receipt.build()));
+        receipts.add(commitReceipts.createReceipt(
+                participation.local,
+                participation.hold,
+                offerMac,
+                record.hasReservation() ? record.getReservation() : null));
         return receipts;
     }
 

@@ -33,6 +33,7 @@ final class HoldHandler {
     private final SignalSender sender;
     private final OfferSigner signer;
     private final RefusalRecorder refusals;
+    private final CommitReceipts receipts;
     private final ContentionQueue queue = new ContentionQueue();
     private boolean queueCheckPending;
 
@@ -44,7 +45,8 @@ final class HoldHandler {
             Admitter admitter,
             SignalSender sender,
             OfferSigner signer,
-            RefusalRecorder refusals) {
+            RefusalRecorder refusals,
+            CommitReceipts receipts) {
         this.participations = participations;
         this.log = log;
         this.decisions = decisions;
@@ -53,6 +55,7 @@ final class HoldHandler {
         this.sender = sender;
         this.signer = signer;
         this.refusals = refusals;
+        this.receipts = receipts;
     }
 
     void onHold(LocalAttempt local) {
@@ -205,7 +208,7 @@ final class HoldHandler {
         if (local.attempt().getDomainsCount() > 1) {
             entry.markAwaited();
         }
-        Participation participation = participations.add(local, hold, entry);
+        Participation participation = participations.add(receipts.updateOriginReceipt(local, hold), hold, entry);
         participation.revocable = true;
 
         forwardHold(participation);

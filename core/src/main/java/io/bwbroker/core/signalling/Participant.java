@@ -61,15 +61,17 @@ public final class Participant implements NeighbourListener {
 
         DecisionFactory decisions = new DecisionFactory(state, environment);
         ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
+        CommitReceipts receipts = new CommitReceipts(log, sealer);
         OfferSigner signer = new OfferSigner(state.getHeader());
         participations = new ParticipationTable(scheduler);
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment, options.earlyCrankback());
-        holds = new HoldHandler(participations, log, decisions, scheduler, admitter, sender, signer, refusals);
+        holds = new HoldHandler(
+                participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts);
         recoveries = new RecoveryHandler(participations, log, holds, refusals);
         releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
-        commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, sealer, releases);
+        commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         for (Hold hold : state.getHolds().getHolds()) {

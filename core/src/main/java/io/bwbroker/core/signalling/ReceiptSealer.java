@@ -19,19 +19,21 @@ import org.jspecify.annotations.Nullable;
  * would repeat, and costs about as much as the MAC of an offer.
  */
 public final class ReceiptSealer {
-    private static final int MAX_LIST_BYTES = 16 << 10;
+    static final int MAX_LIST_BYTES = 16 << 10;
     /** Each domain of the longest path seals two release receipts. */
     private static final int MAX_LIST_COUNT = 128;
 
     private final SipHasher commitTag;
     private final SipHasher releaseTag;
     private final SipHasher keyStream;
+    private final SipHasher holdTag;
 
     public ReceiptSealer(StateHeader header) {
         SipHasher master = new SipHasher(header.getMacKeyHigh(), header.getMacKeyLow());
         commitTag = deriveKey(master, 0);
         releaseTag = deriveKey(master, 2);
         keyStream = deriveKey(master, 4);
+        holdTag = deriveKey(master, 6);
     }
 
     /** Returns {@code receipts}, which come from a neighbour, or none of them if they exceed what honest domains send. */
@@ -55,6 +57,17 @@ public final class ReceiptSealer {
 
     public boolean isCommitReceipt(ByteString sealed, long offerMac, CommitReceipt receipt) {
         return sealCommit(offerMac, receipt).equals(sealed);
+    }
+
+    /** The result proves no commit. */
+    ByteString sealHold(ByteString attempt, CommitReceipt receipt) {
+        return seal(holdTag, holdTag.reset().putBytes(attempt).computeHash(), receipt);
+    }
+
+    /** Returns null unless this domain has sealed it for a hold of {@code attempt}. */
+    public @Nullable CommitReceipt openHold(ByteString attempt, ByteString sealed) {
+        CommitReceipt receipt = decrypt(sealed, CommitReceipt.parser());
+        return receipt != null && sealHold(attempt, receipt).equals(sealed) ? receipt : null;
     }
 
     public ByteString sealRelease(ByteString attempt, ReleaseReceipt receipt) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.RefusalScopes;
@@ -7,6 +8,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -32,8 +34,9 @@ public final class SignalValidator {
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
             return "the sender is not at that position of the path";
         }
-        if (signal.hasContext() && signal.getContext().getSerializedSize() > MAX_CONTEXT_BYTES) {
-            return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes";
+        if (signal.hasContext() && !hasValidSize(signal.getContext())) {
+            return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes, or its origin_receipt "
+                    + ReceiptSealer.MAX_LIST_BYTES;
         }
         if (!areValidDisruptions(signal.getDisruptionsList())
                 || !areValidDisruptions(signal.getContext().getDisruptionsList())) {
@@ -60,6 +63,15 @@ public final class SignalValidator {
             case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
+    }
+
+    private static boolean hasValidSize(AttemptContext context) {
+        int receiptBytes = context.hasOriginReceipt()
+                ? CodedOutputStream.computeBytesSize(
+                        AttemptContext.ORIGIN_RECEIPT_FIELD_NUMBER, context.getOriginReceipt())
+                : 0;
+        return context.getOriginReceipt().size() <= ReceiptSealer.MAX_LIST_BYTES
+                && context.getSerializedSize() - receiptBytes <= MAX_CONTEXT_BYTES;
     }
 
     public static boolean isValidDisruption(Disruption disruption) {

@@ -12,6 +12,7 @@ import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
@@ -22,6 +23,7 @@ import io.bwbroker.simulation.federation.Observer;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ public final class RecoveryChecker implements Observer {
     private final Federation federation;
     /** The most advanced confirmed reservation that any reply has shown, by reservation ID. */
     private final Map<String, Reservation> confirmations = new HashMap<>();
+
+    /** The reservation IDs of the members of each group, by the ID of a reservation with the group's name. */
+    private final Map<String, List<String>> memberIdsByGroup = new HashMap<>();
 
     public RecoveryChecker(Federation federation) {
         this.federation = federation;
@@ -54,6 +59,30 @@ public final class RecoveryChecker implements Observer {
                 originId,
                 requestId,
                 (node, callback) -> node.getBroker().reserve(CheckedClient.CUSTOMER, requestId, request, callback));
+    }
+
+    public ClientCall<GroupStatus> reserveGroup(
+            String originId, String groupId, Map<String, ReservationRequest> requests) {
+        memberIdsByGroup.put(
+                CheckedClient.getReservationId(originId, groupId),
+                requests.keySet().stream()
+                        .map(requestId -> CheckedClient.getReservationId(originId, requestId))
+                        .toList());
+        Map<String, Reservation> earlier = Map.copyOf(confirmations);
+        return callLeader(
+                originId,
+                (node, callback) -> node.getBroker().reserveGroup(CheckedClient.CUSTOMER, groupId, requests, reply -> {
+                    if (reply instanceof Reply.Success<GroupStatus>(GroupStatus group)) {
+                        verify(group.getReservationsCount() == requests.size(), "%s lacks a member", group);
+                        for (Reservation member : group.getReservationsList()) {
+                            String id = CheckedClient.getReservationId(originId, member.getRequestId());
+                            recordAnswer(id, earlier.get(id), member);
+                        }
+                    } else if (reply instanceof Reply.Failure<GroupStatus> failure) {
+                        verify(failure.kind() != Reply.Kind.PARAMETER_MISMATCH, "a repetition got %s", failure);
+                    }
+                    callback.accept(reply);
+                }));
     }
 
     public ClientCall<Reservation> release(String originId, String requestId) {
@@ -119,6 +148,10 @@ public final class RecoveryChecker implements Observer {
             verify(chargedIds.contains(id), "the confirmed %s is lost", id);
             checkSuccessor(confirmed, reservations.get(id));
         });
+        memberIdsByGroup.forEach((groupId, memberIds) -> verify(
+                chargedIds.containsAll(memberIds) || Collections.disjoint(chargedIds, memberIds),
+                "only a part of the group %s is charged",
+                groupId));
         new CheckedFederation(federation, model, null).checkReplicasAgree();
     }
 
@@ -132,16 +165,20 @@ public final class RecoveryChecker implements Observer {
                     federation.trace(
                             "%s answers %s: %s", node, id, reply.toString().replaceAll("\\s+", " "));
                     if (reply instanceof Reply.Success<Reservation>(Reservation reservation)) {
-                        if (earlier != null) {
-                            checkSuccessor(earlier, reservation);
-                        }
-                        if (reservation.getPhase() == Phase.CONFIRMED || reservation.getPhase() == Phase.RELEASED) {
-                            confirmations.merge(
-                                    id, reservation, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
-                        }
+                        recordAnswer(id, earlier, reservation);
                     }
                     callback.accept(reply);
                 }));
+    }
+
+    /** {@code earlier} is the confirmation that was known when the call began, or null. */
+    private void recordAnswer(String id, Reservation earlier, Reservation answer) {
+        if (earlier != null) {
+            checkSuccessor(earlier, answer);
+        }
+        if (answer.getPhase() == Phase.CONFIRMED || answer.getPhase() == Phase.RELEASED) {
+            confirmations.merge(id, answer, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
+        }
     }
 
     /** No neighbour keeps the refusals that the origin routed around. */

@@ -3,7 +3,11 @@ package io.bwbroker.simulation.random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.proto.Link;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.RecoveryChecker;
@@ -16,6 +20,8 @@ import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,21 +30,34 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One domain after another loses its state under load, by a restore or a silent rollback, while leaders crash. */
 class RandomRollbackTest {
     private record Request(String originId, String id, ReservationRequest parameters) {}
 
+    private record GroupCall(String originId, String id, Map<String, ReservationRequest> members) {}
+
     @Test
     void keepsPromisesAcrossRestoresAndRollbacks() {
+        runSeeds(false);
+    }
+
+    /** Also drops the last commits that the domain sends to one neighbour before its loss. */
+    @Test
+    void keepsPromisesWithGroupsAndOutages() {
+        runSeeds(true);
+    }
+
+    private static void runSeeds(boolean extended) {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 1000))
+        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", extended ? 500 : 1000))
                 .parallel()
                 .map(seed -> {
                     try {
-                        return new Run(seed).run();
+                        return new Run(seed, extended).run();
                     } catch (RuntimeException | AssertionError e) {
                         failures.put(seed, e);
                         return 0;
@@ -61,7 +80,11 @@ class RandomRollbackTest {
         private final List<Request> releases = new ArrayList<>();
         private final List<Runnable> terminations = new ArrayList<>();
 
-        Run(long seed) {
+        private final List<GroupCall> groups = new ArrayList<>();
+        private final boolean extended;
+
+        Run(long seed, boolean extended) {
+            this.extended = extended;
             random = new Random(new SplittableRandom(~seed).nextLong());
             federation = new Federation(seed, RandomTopology.generate(random), BrokerOptions.DEFAULT, false);
             scheduler = federation.getScheduler();
@@ -85,6 +108,7 @@ class RandomRollbackTest {
                 checker.checkPromises();
             }
             requests.forEach(this::sendRequest);
+            groups.forEach(this::sendGroup);
             scheduler.runForMs(15_000);
             checker.checkPromises();
             return federation.listDomains().stream()
@@ -101,7 +125,11 @@ class RandomRollbackTest {
             runBursts(random.nextInt(1, 4));
             Snapshot snapshot = group.createSnapshot();
             runBursts(random.nextInt(1, 5));
+            if (extended && random.nextBoolean()) {
+                interruptGroup(domain.getId());
+            }
             IntStream.range(0, domain.getNodeCount()).forEach(domain::crash);
+            federation.getNetwork().setInterceptor(_ -> false);
             scheduler.runForMs(random.nextInt(1_000, 6_000));
             boolean restored = random.nextBoolean();
             federation.trace("%s returns to %s, restored=%s", domain.getId(), snapshot, restored);
@@ -119,13 +147,24 @@ class RandomRollbackTest {
             if (domain.getLeader().getBroker().getLocalView().getCounts().hasRecovery()) {
                 // So is a replacement, and the room that it had freed may have been sold. Its client releases the old
                 // one.
-                requests.stream()
+                streamRequests()
                         .filter(request -> request.originId.equals(domain.getId())
                                 && request.parameters.hasReplaces()
                                 && !checker.wasConfirmed(request.originId, request.id))
                         .forEach(request -> checker.release(request.originId, request.parameters.getReplaces()));
             }
-            scheduler.runForMs(15_000);
+            // An origin that has lost an outage reroutes when its notice is repeated, after up to a minute.
+            scheduler.runForMs(extended ? 75_000 : 15_000);
+        }
+
+        private void interruptGroup(String originId) {
+            String neighbourId =
+                    scheduler.drawElement(List.copyOf(federation.getSpec().getNeighbours(originId)));
+            federation
+                    .getNetwork()
+                    .setInterceptor(envelope -> envelope.matches(originId, neighbourId, Signal.Type.COMMIT));
+            startGroup(originId);
+            scheduler.runForMs(scheduler.drawDurationUs(50_000, 1_000_000) / 1000);
         }
 
         /** Ends while calls are in flight. */
@@ -134,6 +173,9 @@ class RandomRollbackTest {
                 scheduler.runForMs(scheduler.drawDurationUs(1_000, 1_500_000) / 1000);
                 for (int callCount = random.nextInt(1, 10); callCount > 0; callCount--) {
                     scheduler.schedule(random.nextLong(100_000), this::makeCall);
+                }
+                while (extended && random.nextBoolean()) {
+                    scheduler.schedule(random.nextLong(100_000), this::makeExtendedCall);
                 }
                 if (random.nextInt(4) == 0) {
                     scheduler.schedule(random.nextLong(100_000), this::restartLeader);
@@ -155,15 +197,8 @@ class RandomRollbackTest {
             int kind = requests.isEmpty() ? 0 : random.nextInt(15);
             if (kind < 5) {
                 List<String> domainIds = federation.getSpec().listDomainIds();
-                int originIndex = random.nextInt(domainIds.size());
-                String lastId = domainIds.get((originIndex + random.nextInt(1, domainIds.size())) % domainIds.size());
-                ReservationRequest parameters = ReservationRequest.newBuilder()
-                        .setSource(FederationSpec.getSource(domainIds.get(originIndex)))
-                        .setDestination(FederationSpec.getDestination(lastId))
-                        .setMbps(1_000L * random.nextInt(1, 7))
-                        .setDurationS(3_600)
-                        .build();
-                requests.add(new Request(domainIds.get(originIndex), "r" + requests.size(), parameters));
+                String originId = domainIds.get(random.nextInt(domainIds.size()));
+                requests.add(new Request(originId, "r" + requests.size(), createRequest(originId)));
                 sendRequest(requests.getLast());
             } else if (kind < 7) {
                 sendRequest(scheduler.drawElement(requests));
@@ -177,17 +212,86 @@ class RandomRollbackTest {
                 terminations.getLast().run();
             } else if (kind >= 10) {
                 Request old = scheduler.drawElement(requests);
-                ReservationRequest parameters = ReservationRequest.newBuilder()
-                        .setReplaces(old.id)
-                        .setMbps(1_000L * random.nextInt(1, 7))
-                        .build();
-                requests.add(new Request(old.originId, "r" + requests.size(), parameters));
+                requests.add(new Request(old.originId, "r" + requests.size(), createReplacement(old)));
                 sendRequest(requests.getLast());
             } else {
                 Request request = scheduler.drawElement(requests);
                 releases.add(request);
                 checker.release(request.originId, request.id);
             }
+        }
+
+        private void makeExtendedCall() {
+            int kind = random.nextInt(8);
+            Link link = scheduler.drawElement(federation.getSpec().listLinks());
+            if (kind < 4) {
+                startGroup(link.getA());
+            } else if (kind == 4 && !groups.isEmpty()) {
+                sendGroup(scheduler.drawElement(groups));
+            } else if (kind == 5) {
+                long startS = Scheduler.EPOCH_MS / 1000 + 1_200L * random.nextInt(3);
+                Outage outage = Outage.newBuilder()
+                        .setId("outage")
+                        .setLink(link.getId())
+                        .setStartS(startS)
+                        .setEndS(startS + 1_200)
+                        .build();
+                checker.<OutageStatus>callLeader(
+                        link.getA(), (node, callback) -> node.getBroker().putOutage("operator", outage, callback));
+            } else {
+                checker.<Boolean>callLeader(
+                        link.getA(),
+                        (node, callback) -> node.getBroker().withdrawOutage("operator", "outage", callback));
+            }
+        }
+
+        /** Some members replace reservations of the origin, and so can borrow each other's room. */
+        private void startGroup(String originId) {
+            List<Request> olds = new ArrayList<>(streamRequests()
+                    .filter(request -> request.originId.equals(originId) && checker.wasConfirmed(originId, request.id))
+                    .toList());
+            Collections.shuffle(olds, random);
+            GroupCall group = new GroupCall(originId, "g" + groups.size(), new LinkedHashMap<>());
+            for (int index = random.nextInt(1, 4); index >= 0; index--) {
+                group.members.put(
+                        group.id + "-" + index,
+                        olds.isEmpty() || random.nextBoolean()
+                                ? createRequest(originId)
+                                : createReplacement(olds.removeLast()));
+            }
+            groups.add(group);
+            sendGroup(group);
+        }
+
+        private ReservationRequest createRequest(String originId) {
+            List<String> domainIds = federation.getSpec().listDomainIds();
+            int lastIndex = (domainIds.indexOf(originId) + random.nextInt(1, domainIds.size())) % domainIds.size();
+            return ReservationRequest.newBuilder()
+                    .setSource(FederationSpec.getSource(originId))
+                    .setDestination(FederationSpec.getDestination(domainIds.get(lastIndex)))
+                    .setMbps(1_000L * random.nextInt(1, 7))
+                    .setDurationS(3_600)
+                    .build();
+        }
+
+        private ReservationRequest createReplacement(Request old) {
+            return ReservationRequest.newBuilder()
+                    .setReplaces(old.id)
+                    .setMbps(1_000L * random.nextInt(1, 7))
+                    .build();
+        }
+
+        /** Includes the members of groups. */
+        private Stream<Request> streamRequests() {
+            return Stream.concat(
+                    requests.stream(),
+                    groups.stream()
+                            .flatMap(group -> group.members.entrySet().stream()
+                                    .map(member -> new Request(group.originId, member.getKey(), member.getValue()))));
+        }
+
+        private void sendGroup(GroupCall group) {
+            checker.reserveGroup(group.originId, group.id, group.members);
         }
 
         private void sendRequest(Request request) {

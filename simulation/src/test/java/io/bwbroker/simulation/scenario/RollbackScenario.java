@@ -29,10 +29,13 @@ final class RollbackScenario {
     private final String lastId;
 
     RollbackScenario(int domainCount, int nodeCount) {
-        federation = new Federation(
-                0, FederationSpec.createChain(domainCount, nodeCount, CAPACITY_MBPS), BrokerOptions.DEFAULT, true);
+        this(FederationSpec.createChain(domainCount, nodeCount, CAPACITY_MBPS));
+    }
+
+    RollbackScenario(FederationSpec spec) {
+        federation = new Federation(0, spec, BrokerOptions.DEFAULT, true);
         checker = new RecoveryChecker(federation);
-        lastId = "d" + (domainCount - 1);
+        lastId = spec.listDomainIds().getLast();
         federation.start(Conditions.createFaultless(1_000, 2_000), checker, AbstractGroup::new, Set.of());
     }
 

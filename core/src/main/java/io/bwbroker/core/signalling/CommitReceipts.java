@@ -1,0 +1,76 @@
+package io.bwbroker.core.signalling;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupReceipt;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Reservation;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the receipts from which this domain can rebuild a commit. */
+record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
+    /** {@code reservation} is null unless this domain is the origin. */
+    ByteString createReceipt(LocalAttempt local, Hold hold, long offerMac, @Nullable Reservation reservation) {
+        return sealer.sealCommit(offerMac, createContent(local, hold, reservation));
+    }
+
+    /**
+     * Returns {@code local} as this domain forwards it. The origin leaves the receipt of a group's member with the next domain, so that
+     * it can still commit the member if it loses its state after the {@code COMMIT} of a sibling.
+     */
+    LocalAttempt updateOriginReceipt(LocalAttempt local, Hold hold) {
+        if (!local.context().hasOriginReceipt() || local.isLast()) {
+            return local;
+        }
+        AttemptContext.Builder context = local.context().toBuilder().clearOriginReceipt();
+        if (local.isOrigin()) {
+            Attempt attempt = local.attempt();
+            Reservation reservation = Objects.requireNonNull(
+                    log.findReservation(StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId())));
+            ByteString receipt = sealer.sealHold(local.key(), createContent(local, hold, reservation));
+            if (receipt.size() <= ReceiptSealer.MAX_LIST_BYTES) {
+                context.setOriginReceipt(receipt);
+            }
+        }
+        AttemptContext forwarded = context.build();
+        return local.withContext(forwarded.getSerializedSize() == 0 ? AttemptContext.getDefaultInstance() : forwarded);
+    }
+
+    private CommitReceipt createContent(LocalAttempt local, Hold hold, @Nullable Reservation reservation) {
+        CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(hold.getOffer());
+        if (hold.hasReplacement()) {
+            receipt.setContext(hold.getContext().toBuilder()
+                            .clearReplacementProofs()
+                            .clearSiblings()
+                            .clearOriginReceipt())
+                    .setReplacedCreditMicros(hold.getReplacement().getCreditMicros());
+        }
+        if (reservation != null) {
+            receipt.setReservation(ReservationReceipts.reduce(reservation));
+            if (!reservation.getGroupId().isEmpty()) {
+                receipt.setGroup(createGroupReceipt(local, reservation));
+            }
+        }
+        return receipt.build();
+    }
+
+    private GroupReceipt createGroupReceipt(LocalAttempt local, Reservation member) {
+        Group group = Objects.requireNonNull(
+                log.findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
+        GroupReceipt.Builder receipt = GroupReceipt.newBuilder()
+                .setMemberIndex(group.getRequestIdsList().indexOf(member.getRequestId()))
+                .setMemberCount(group.getRequestIdsCount());
+        for (int i = 0; i < group.getDecidedSequencesCount(); i++) {
+            receipt.addSequenceOffsets(
+                    group.getDecidedSequences(i) - local.attempt().getSequence());
+        }
+        return receipt.build();
+    }
+}

@@ -1,0 +1,181 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.Envelope;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The origin d1 of the chain d0 to d3 loses its state while it commits a group. */
+class GroupRestoreTest {
+    private final RollbackScenario scenario = new RollbackScenario(4, 3);
+    private final Map<String, ReservationRequest> requests = new LinkedHashMap<>();
+
+    /** The snapshot precedes the group, or has its holds. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void completesGroupWithoutClient(boolean restored, boolean snapshotHasHolds) {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put(
+                "east",
+                createRequest("d3", 8_000).toBuilder().putLabels("game", "7").build());
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.dropSignals("d2", "d1", Signal.Type.HELD);
+        scenario.checker.reserveGroup("d1", "group", requests);
+        if (snapshotHasHolds) {
+            snapshot = scenario.createSnapshot("d1");
+        }
+        dropCommit("east");
+        scenario.runForMs(2_000);
+        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
+        assertThat(scenario.getCounts("d3").getChargeCount()).isZero();
+
+        loseState(snapshot, restored);
+
+        scenario.finish();
+        GroupStatus group = getGroup().getValue();
+        assertThat(group.getReservationsList())
+                .extracting(Reservation::getRequestId)
+                .containsExactly("west", "east");
+        assertThat(group.getReservations(1).getRequest()).isEqualTo(requests.get("east"));
+        assertThat(reserveGroup().getValue()).isEqualTo(group);
+    }
+
+    /** Only d0 has a record of the decision. */
+    @Test
+    void keepsHoldsUntilEveryNeighbourIsHeard() {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        dropCommit("east");
+        reserveGroup();
+        scenario.stop("d0");
+        scenario.restore("d1", snapshot);
+        scenario.deliverAllSignals();
+        scenario.start("d1");
+        scenario.runForMs(30_000);
+
+        scenario.start("d0");
+        scenario.startAndResume("d1");
+
+        assertThat(scenario.getCounts("d3").getChargeCount()).isOne();
+        scenario.finish();
+    }
+
+    /** The committed member has taken the room of the reservation that the other one replaces. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacesReservationThatHasLentItsRoom(boolean restored) {
+        scenario.await(scenario.checker.reserve("d1", "old", createRequest("d3", 20_000)));
+        requests.put(
+                "smaller",
+                ReservationRequest.newBuilder()
+                        .setReplaces("old")
+                        .setMbps(5_000)
+                        .build());
+        requests.put("added", createRequest("d3", 15_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        dropCommit("smaller");
+        reserveGroup();
+
+        loseState(snapshot, restored);
+
+        scenario.finish();
+        assertThat(scenario.await(scenario.checker.reserve("d1", "old", createRequest("d3", 20_000)))
+                        .getValue()
+                        .getReplacedBy())
+                .isEqualTo("smaller");
+    }
+
+    @Test
+    void abortsGroupThatNoDomainHasCommitted() {
+        requests.put("west", createRequest("d0", 20_000));
+        requests.put("east", createRequest("d3", 20_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT);
+        reserveGroup();
+
+        loseState(snapshot, true);
+
+        scenario.finish();
+        assertThat(scenario.getCounts("d1").getChargeCount()).isZero();
+        assertThat(reserveGroup().getValue().getReservationsList())
+                .extracting(Reservation::getPhase)
+                .containsOnly(Phase.CONFIRMED);
+    }
+
+    /** No neighbour knows a member between two sites of the origin. */
+    @Test
+    void retryBooksMemberWithinOrigin() {
+        requests.put("local", createRequest("d1", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        Reservation east = reserveGroup().getValue().getReservations(1);
+
+        loseState(snapshot, true);
+
+        assertThat(RestoreTest.getFailureKind(getGroup())).isEqualTo(Reply.Kind.NOT_FOUND);
+        assertThat(RestoreTest.getFailureKind(callWithoutChecks(Map.of("east", requests.get("east")))))
+                .isEqualTo(Reply.Kind.PARAMETER_MISMATCH);
+        GroupStatus group = callWithoutChecks(requests).getValue();
+        assertThat(group.getReservations(0).getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(group.getReservations(1)).isEqualTo(east);
+        assertThat(getGroup().getValue()).isEqualTo(group);
+        assertThat(scenario.getCounts("d1").getChargeCount()).isEqualTo(2);
+        assertThat(scenario.getCounts("d3").getChargeCount()).isOne();
+    }
+
+    private void loseState(Snapshot snapshot, boolean restored) {
+        if (restored) {
+            scenario.restore("d1", snapshot);
+        } else {
+            scenario.rollBack("d1", snapshot);
+        }
+        scenario.deliverAllSignals();
+        scenario.startAndResume("d1");
+    }
+
+    private void dropCommit(String requestId) {
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT
+                        && Envelope.parseAttempt(envelope.signal().getAttempt())
+                                .getRequestId()
+                                .equals(requestId));
+    }
+
+    private ClientCall<GroupStatus> reserveGroup() {
+        return scenario.await(scenario.checker.reserveGroup("d1", "group", requests));
+    }
+
+    /** The checker would reject a member that is booked again, and a mismatch. */
+    private ClientCall<GroupStatus> callWithoutChecks(Map<String, ReservationRequest> members) {
+        return scenario.await(scenario.checker.callLeader(
+                "d1",
+                (node, callback) -> node.getBroker().reserveGroup(CheckedClient.CUSTOMER, "group", members, callback)));
+    }
+
+    private ClientCall<GroupStatus> getGroup() {
+        return scenario.await(scenario.checker.callLeader(
+                "d1", (node, callback) -> node.getBroker().getGroup(CheckedClient.CUSTOMER, "group", callback)));
+    }
+
+    private static ReservationRequest createRequest(String lastId, long mbps) {
+        return Scenario.createRequest("d1", lastId, mbps);
+    }
+}
