@@ -169,7 +169,7 @@ record Relations(DomainState state, LeaderLog log) {
         return RequestSyntax.findReferencedId(reservation.getRequest()) != null;
     }
 
-    private static boolean isBooked(Reservation reservation) {
+    static boolean isBooked(Reservation reservation) {
         return reservation.getPhase() == Reservation.Phase.COMMITTING
                 || reservation.getPhase() == Reservation.Phase.CONFIRMED;
     }

@@ -5,6 +5,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
@@ -78,6 +79,22 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .build();
         }
         return coordinator.getRelations().createRecord(reservation);
+    }
+
+    /** The replacement {@code local} does not fit yet, but {@code hold} has released the old segment, which its reservation must show. */
+    public void appendReplacedRelease(LocalAttempt local, Hold hold) {
+        LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), local.getDomain());
+        Reservation reservation = findReservation(old, old.attempt().getRequestId());
+        Segment segment = coordinator.getLog().findSegment(old.key());
+        if (reservation != null && segment != null && Relations.isBooked(reservation)) {
+            coordinator
+                    .getLog()
+                    .append(createRecord(
+                            old,
+                            CommitReceipt.getDefaultInstance(),
+                            segment,
+                            local.attempt().getRequestId()));
+        }
     }
 
     private static List<Offer> listOffers(CommitReceipt receipt, List<Offer> downstreamOffers) {

@@ -91,6 +91,9 @@ record RecordAdopter(
             if (released != null) {
                 return adoptRecord(released, unscannedNeighbours);
             }
+            if (conflict != null && local.isOrigin() && adoption.getHold().hasReplacement()) {
+                reservations.appendReplacedRelease(local, adoption.getHold());
+            }
         }
         if (conflict != null) {
             return conflict;

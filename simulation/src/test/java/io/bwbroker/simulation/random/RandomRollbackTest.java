@@ -53,7 +53,8 @@ class RandomRollbackTest {
     private static void runSeeds(boolean extended) {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-        long recoveredCount = LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", extended ? 500 : 1000))
+        long recoveredCount = LongStream.range(
+                        firstSeed, firstSeed + Long.getLong("simulation.seedCount", extended ? 500 : 1000))
                 .parallel()
                 .map(seed -> {
                     try {

@@ -224,20 +224,13 @@ class RestoreTest {
     /** The origin has sold its access link again, although the release that freed it never reached a neighbour. */
     @Test
     void repeatedReleaseResolvesConflict() {
-        scenario.changeConfig(
-                "d0",
-                ConfigChange.newBuilder()
-                        .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource("d0"), 8_000)));
+        limitAccessLink(8_000);
         scenario.reserve("old", 8_000);
         Snapshot backup = scenario.createSnapshot("d0");
         scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
         scenario.await(scenario.checker.release("d0", "old"));
         scenario.reserve("new", 8_000);
-        scenario.restore("d0", backup);
-        scenario.deliverAllSignals();
-        scenario.start("d0");
-        scenario.runForMs(1_000);
-        assertThat(scenario.getRecovery("d0").neighbours()).containsEntry("d1", NeighbourState.CONFLICT);
+        startWithConflict(backup);
         assertThat(getFailureKind(scenario.reserve("new", 8_000))).isEqualTo(Reply.Kind.UNAVAILABLE);
 
         assertThat(scenario.await(scenario.checker.release("d0", "old"))
@@ -247,6 +240,49 @@ class RestoreTest {
 
         scenario.startAndResume("d0");
         scenario.finish();
+    }
+
+    /** The replacement has taken the room of a release that never reached a neighbour. */
+    @Test
+    void showsReservationAsReplacedWhileItsReplacementConflicts() {
+        limitAccessLink(8_000);
+        scenario.reserve("old", 4_000);
+        scenario.reserve("other", 4_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.await(scenario.checker.release("d0", "other"));
+        scenario.await(scenario.checker.reserve(
+                "d0",
+                "new",
+                ReservationRequest.newBuilder()
+                        .setReplaces("old")
+                        .setMbps(8_000)
+                        .build()));
+        startWithConflict(backup);
+
+        assertThat(scenario.await(scenario.checker.release("d0", "old"))
+                        .getValue()
+                        .getReplacedBy())
+                .isEqualTo("new");
+
+        scenario.await(scenario.checker.release("d0", "other"));
+        scenario.startAndResume("d0");
+        scenario.finish();
+    }
+
+    private void limitAccessLink(long capacityMbps) {
+        scenario.changeConfig(
+                "d0",
+                ConfigChange.newBuilder()
+                        .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource("d0"), capacityMbps)));
+    }
+
+    private void startWithConflict(Snapshot backup) {
+        scenario.restore("d0", backup);
+        scenario.deliverAllSignals();
+        scenario.start("d0");
+        scenario.runForMs(1_000);
+        assertThat(scenario.getRecovery("d0").neighbours()).containsEntry("d1", NeighbourState.CONFLICT);
     }
 
     /** The backup has a hold that was committed, and lacks the reservation that came next. */
