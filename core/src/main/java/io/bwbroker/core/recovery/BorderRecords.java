@@ -43,7 +43,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                         .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList());
             }
         } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
-            record.setContext(hold.getContext().toBuilder().clearOriginReceipt());
+            record.setContext(hold.getContext());
         }
         return record.addAllOffers(segment.getDownstreamOffersList()).build();
     }

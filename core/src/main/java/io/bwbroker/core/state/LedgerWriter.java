@@ -71,7 +71,7 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
     private static Hold removeBorrowing(Hold hold) {
         return hold.toBuilder()
                 .clearOverlaps()
-                .setContext(hold.getContext().toBuilder().clearSiblings())
+                .setContext(hold.getContext().toBuilder().clearSiblings().clearOriginReceipt())
                 .build();
     }
 
