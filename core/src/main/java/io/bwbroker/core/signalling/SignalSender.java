@@ -22,6 +22,7 @@ final class SignalSender {
     private final BrokerEnvironment environment;
     private final OriginListener origin;
     private final long leadershipStartMs;
+    private final OpenSignals openSignals = new OpenSignals();
     private final Set<String> connectedNeighbours = new HashSet<>();
     private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
 
@@ -58,6 +59,7 @@ final class SignalSender {
     }
 
     void sendUpstream(LocalAttempt local, Signal signal) {
+        openSignals.markAnswered(local);
         if (local.isOrigin()) {
             scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
         } else {
@@ -68,7 +70,11 @@ final class SignalSender {
     /** Does nothing in the last domain. */
     void sendDownstream(LocalAttempt local, Signal.Builder signal) {
         if (!local.isLast()) {
-            environment.sendSignal(local.getDownstreamDomain(), signal.build());
+            Signal built = signal.build();
+            if (OpenSignals.isKept(built.getType())) {
+                openSignals.addSignal(local, built, environment.getMonotonicMs());
+            }
+            environment.sendSignal(local.getDownstreamDomain(), built);
         }
     }
 
@@ -106,6 +112,9 @@ final class SignalSender {
 
     void markConnected(String domainId) {
         connectedNeighbours.add(domainId);
+        openSignals
+                .listSignals(domainId, environment.getMonotonicMs())
+                .forEach(signal -> environment.sendSignal(domainId, signal));
     }
 
     void markDisconnected(String domainId) {
