@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,10 @@ import org.slf4j.LoggerFactory;
 final class Connector {
     /** A lost SYN is retransmitted only after 1 s, so an endpoint starts a parallel attempt before that. */
     private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    /** The first such name loads the JDK's Unicode tables, which must not delay a new leader. */
+    private static final List<SNIServerName> NEIGHBOUR_SERVER_NAMES =
+            List.of(new SNIHostName(PeerAcceptor.NEIGHBOUR_SERVER_NAME));
 
     private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
@@ -132,7 +137,7 @@ final class Connector {
         tls.setHandshakeTimeoutMillis(0);
         if (!dialledEndpoint.getName().domain().equals(config.domain())) {
             SSLParameters parameters = tls.engine().getSSLParameters();
-            parameters.setServerNames(List.of(new SNIHostName(PeerAcceptor.NEIGHBOUR_SERVER_NAME)));
+            parameters.setServerNames(NEIGHBOUR_SERVER_NAMES);
             tls.engine().setSSLParameters(parameters);
         }
         channel.pipeline().addLast(tls, new ConnectionHandler(this, channel, dialledEndpoint));

@@ -37,16 +37,18 @@ public final class LocalFederation {
     private final Map<String, Domain> domains = new TreeMap<>();
     private final Deque<Runnable> deliveries = new ArrayDeque<>();
     private final RandomGenerator random = new SplittableRandom(1);
+    private final Topology topology;
+    private int term = 1;
     private long nowMs;
 
     /** {@link SampleConfigs#createDirectory} describes {@code links}. */
     public LocalFederation(String... links) {
         Directory directory = SampleConfigs.createDirectory(links);
+        topology = new Topology(directory);
         for (DomainDescriptor descriptor : directory.getDomainsList()) {
             DomainConfig config = SampleConfigs.createConfig(descriptor, directory);
             Broker leader = createBroker(descriptor.getId(), config, new MemoryStore());
-            leader.onLeadershipGained(1);
-            new Topology(directory).getNeighbours(descriptor.getId()).forEach(leader::onNeighbourConnected);
+            startLeadership(descriptor.getId(), leader);
             MemoryStore followerStore = new SerializingStore();
             domains.put(
                     descriptor.getId(),
@@ -62,6 +64,21 @@ public final class LocalFederation {
     /** Returns what the domain's follower has stored. */
     public History getHistory(String domainId) {
         return new History(getDomain(domainId).followerStore);
+    }
+
+    /** Makes each follower the leader. The next call waits for the neighbours' evidence. */
+    void swapLeaders() {
+        term++;
+        domains.replaceAll((domainId, domain) -> {
+            domain.leader.onLeadershipLost();
+            startLeadership(domainId, domain.follower);
+            return new Domain(domain.follower, domain.leader, domain.followerStore);
+        });
+    }
+
+    private void startLeadership(String domainId, Broker broker) {
+        broker.onLeadershipGained(term);
+        topology.getNeighbours(domainId).forEach(broker::onNeighbourConnected);
     }
 
     public void advanceTime(long durationMs) {

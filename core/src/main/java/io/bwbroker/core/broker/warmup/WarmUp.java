@@ -12,6 +12,9 @@ public final class WarmUp {
     /** Enough calls for the compiler thresholds of a node. */
     private static final int SETUP_COUNT = 24;
 
+    /** Late enough that the neighbours have records to send as evidence. */
+    private static final int FAILOVER_INDEX = 16;
+
     private WarmUp() {}
 
     /** Returns the number of confirmed setups. The later ones meet a full link, are rerouted and are refused. */
@@ -19,6 +22,9 @@ public final class WarmUp {
         LocalFederation federation = new LocalFederation("a-b", "b-z", "a-c", "c-z");
         int confirmedCount = 0;
         for (int index = 0; index < SETUP_COUNT; index++) {
+            if (index == FAILOVER_INDEX) {
+                federation.swapLeaders();
+            }
             String requestId = "warm-up-" + index;
             ReservationRequest request = ReservationRequest.newBuilder()
                     .setSource("site-a")
