@@ -8,6 +8,7 @@ import io.bwbroker.lab.topology.Preset;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +59,13 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "Selects the load and the fault timing. Default: 1.")
     private long seed = 1;
 
+    /** The default is long enough for new leaders to open their standby connections to the neighbours. */
+    @Option(
+            names = "--warm-up",
+            paramLabel = "S",
+            description = "Seconds of load before the first fault. Raise it to time faults on warm nodes. Default: 5.")
+    private int warmUpS = 5;
+
     @Option(
             names = "--node-flags",
             description = "Run the nodes with the JVM flags of `bwbroker node` instead of those of `cluster up`.")
@@ -81,6 +89,9 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         if (ratePerS != null && !(ratePerS >= 10 && ratePerS <= 100_000)) {
             throw new CommandException("--rate must be between 10 and 100000, but is " + ratePerS);
+        }
+        if (warmUpS < 2 || warmUpS > 3600) {
+            throw new CommandException("--warm-up must be between 2 and 3600, but is " + warmUpS);
         }
         List<Scenario> scenarios = names.isEmpty()
                 ? Scenario.ALL
@@ -106,7 +117,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private ScenarioResult runScenario(Scenario scenario) throws IOException, InterruptedException {
-        ScenarioRunner runner = new ScenarioRunner(ratePerS, seed, usesNodeCommandFlags);
+        ScenarioRunner runner = new ScenarioRunner(ratePerS, seed, Duration.ofSeconds(warmUpS), usesNodeCommandFlags);
         Federation topology = scenario.topology();
         if (topology != null) {
             return runner.runOnNewCluster(scenario, topology);

@@ -1,5 +1,6 @@
 package io.bwbroker.lab.chaos;
 
+import com.google.common.collect.Range;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.Parallel;
@@ -34,9 +35,6 @@ final class ScenarioRun implements AutoCloseable {
     static final RetryPolicy RETRY_POLICY = RetryPolicy.createDefault(180_000);
 
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
-    /** Long enough for new leaders to open their standby connections to the neighbours. */
-    private static final Duration WARM_UP_TIME = Duration.ofSeconds(5);
-
     private static final Duration POST_FAULT_LOAD_DURATION = Duration.ofSeconds(2);
     private static final int MIN_PROFILE_SIZE = 100;
     private static final int MAX_START_ERROR_S = 60;
@@ -49,15 +47,20 @@ final class ScenarioRun implements AutoCloseable {
     final long seed;
 
     private final Path historyFile;
+    private final Duration warmUpTime;
     private final Map<String, OperatorClient> operators;
     private final List<LoadClient> clients = new ArrayList<>();
     private final Map<String, Object> figures = new LinkedHashMap<>();
     private final List<String> problems = new ArrayList<>();
     private @Nullable BackgroundLoad load;
+    /** The seconds of the load whose requests a timed fault can delay, and its end cannot. */
+    private @Nullable Range<Integer> faultSeconds;
 
-    private record BackgroundLoad(MixedWorkload workload, LoadRun run, CompletableFuture<LoadReport> report) {}
+    private record BackgroundLoad(
+            MixedWorkload workload, LoadRun run, CompletableFuture<LoadReport> report, long startNanos) {}
 
-    ScenarioRun(LocalCluster cluster, Path historyFile, double ratePerS, long seed) {
+    ScenarioRun(LocalCluster cluster, Path historyFile, double ratePerS, long seed, Duration warmUpTime) {
+        this.warmUpTime = warmUpTime;
         this.cluster = cluster;
         this.historyFile = historyFile;
         this.ratePerS = ratePerS;
@@ -101,8 +104,8 @@ final class ScenarioRun implements AutoCloseable {
         var options = new FeedGenerator.Options(seed, false, bandwidthScale, null, 0);
         MixedWorkload workload = new MixedWorkload(new FeedGenerator(cluster.getManifest(), options), seed);
         LoadRun run = new LoadRun(openClient(policy), workload, workload::recordAnswer, _ -> {});
-        load = new BackgroundLoad(workload, run, startInBackground(run, ratePerS));
-        Thread.sleep(WARM_UP_TIME);
+        load = new BackgroundLoad(workload, run, startInBackground(run, ratePerS), System.nanoTime());
+        Thread.sleep(warmUpTime);
         Polling.waitUntil(
                 MIN_PROFILE_SIZE + " feeds are confirmed",
                 () -> workload.getProfile().countReservations() >= MIN_PROFILE_SIZE);
@@ -136,6 +139,13 @@ final class ScenarioRun implements AutoCloseable {
         addFigure("refusals", report.refusals());
         addFigure("p99_ms", Math.round(report.latency().p99Ms()));
         addFigure("slowest_ms", Math.round(report.latency().maxMs()));
+        if (faultSeconds != null) {
+            // The two figures above include the cold start and the restart of the failed nodes.
+            addFigure(
+                    "slowest_before_fault_ms",
+                    findSlowestMs(report, Range.singleton(faultSeconds.lowerEndpoint() - 1)));
+            addFigure("slowest_during_fault_ms", findSlowestMs(report, faultSeconds));
+        }
         addFigure("http_503", report.retries().unavailable());
         addFigure("http_429", report.retries().overloaded());
         addFigure("resent", report.retries().resent());
@@ -143,9 +153,19 @@ final class ScenarioRun implements AutoCloseable {
         return report;
     }
 
+    private static long findSlowestMs(LoadReport report, Range<Integer> seconds) {
+        return report.seconds().stream()
+                .filter(second -> seconds.contains(second.second()))
+                .mapToLong(second -> Math.round(second.latency().maxMs()))
+                .max()
+                .orElse(0);
+    }
+
     /** Lets a fault last {@code duration}, and requires that the feeds sent meanwhile do not wait for its end. */
     void awaitServiceDuringFault(Duration duration) throws InterruptedException {
         MixedWorkload workload = Objects.requireNonNull(load).workload();
+        int faultSecond = (int) (Polling.measureElapsedMs(load.startNanos()) / 1000);
+        faultSeconds = Range.closed(faultSecond - 1, faultSecond + (int) duration.toSeconds() - 2);
         Thread.sleep(duration);
         Instant now = Instant.now();
         Polling.waitUntil("the feeds sent during the fault are answered", () -> !workload.hasOpenFeedSentBefore(now));

@@ -11,10 +11,11 @@ import io.bwbroker.lab.cluster.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario with its audit, and undoes its faults however it ends. A null rate suits the cluster's size. */
-record ScenarioRunner(@Nullable Double ratePerS, long seed, boolean usesNodeCommandFlags) {
+record ScenarioRunner(@Nullable Double ratePerS, long seed, Duration warmUpTime, boolean usesNodeCommandFlags) {
     private static final int RATE_PER_DOMAIN = 50;
     private static final int RATE_PER_CORE = 100;
     private static final int CORES_PER_FULL_RATE = 8;
@@ -52,7 +53,7 @@ record ScenarioRunner(@Nullable Double ratePerS, long seed, boolean usesNodeComm
         long startNanos = System.nanoTime();
         Path directory = cluster.getDirectory().path();
         Path historyFile = directory.resolve("chaos-" + scenario.name() + ".ndjson");
-        try (ScenarioRun run = new ScenarioRun(cluster, historyFile, chooseRate(cluster), seed)) {
+        try (ScenarioRun run = new ScenarioRun(cluster, historyFile, chooseRate(cluster), seed, warmUpTime)) {
             Thread cleanupHook = new Thread(() -> undoFaultsAtExit(run.faults));
             Runtime.getRuntime().addShutdownHook(cleanupHook);
             AuditReport audit = null;
