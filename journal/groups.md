@@ -24,8 +24,7 @@ At first a member counted only its own old reservation as free. Two consecutive 
 | The credit of a lender that a sibling's commit frees | Take it from the hold of its own replacement: that hold may belong to an aborted attempt, and a neighbour could abort it afterwards to avoid the refund tiers. | Free the allocation alone (`Segment.allocation_freed`), and leave the release as it was. |
 | Which lenders a context names | All: 256 exceed its 14 KiB, and the logs would grow with the square of the group's size. | The origin repeats the domains' calculation, and names those with load left, and 16 more. |
 
-Known limit, from reading only: if an origin is restored to before a group's decision, and only some members' `COMMIT`s had left it, a lender whose own
-replacement is lost can stay confirmed without its allocation in the domains that freed it.
+`recovering-groups.md` covers an origin that is restored between the `COMMIT`s.
 
 Without lenders in the context, 10 of the 12 cases of `GroupChangeTest` fail. In the random simulation, 29 of 600 seeds fail if a commit does not free
 its lenders, and 215 if load is lent twice.
