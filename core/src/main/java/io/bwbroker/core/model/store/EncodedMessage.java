@@ -1,15 +1,14 @@
 package io.bwbroker.core.model.store;
 
+import com.google.protobuf.AbstractMessageLite;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * fraction of serializing them again on every node (journal/cpu-per-setup.md). Whoever returns a row that it has kept as an
  * object passes it through {@link #decode}.
  */
-public final class EncodedMessage implements MessageLite {
+@SuppressWarnings("rawtypes") // Its builder is that of the prototype.
+public final class EncodedMessage extends AbstractMessageLite {
     private final MessageLite prototype;
     private final ByteString bytes;
     /** A field that follows {@code bytes}. */
@@ -116,29 +116,8 @@ public final class EncodedMessage implements MessageLite {
     }
 
     @Override
-    public void writeTo(OutputStream output) throws IOException {
-        toByteString().writeTo(output);
-    }
-
-    @Override
-    public void writeDelimitedTo(OutputStream output) throws IOException {
-        decode(this).writeDelimitedTo(output);
-    }
-
-    @Override
     public ByteString toByteString() {
-        return addedField == null ? bytes : UnsafeByteOperations.unsafeWrap(toByteArray());
-    }
-
-    @Override
-    public byte[] toByteArray() {
-        byte[] result = new byte[size];
-        try {
-            writeTo(CodedOutputStream.newInstance(result));
-        } catch (IOException e) {
-            throw new UncheckedIOException("a message does not fit size=" + size, e);
-        }
-        return result;
+        return addedField == null ? bytes : super.toByteString();
     }
 
     @Override
@@ -152,12 +131,12 @@ public final class EncodedMessage implements MessageLite {
     }
 
     @Override
-    public Builder newBuilderForType() {
+    public MessageLite.Builder newBuilderForType() {
         return prototype.newBuilderForType();
     }
 
     @Override
-    public Builder toBuilder() {
+    public MessageLite.Builder toBuilder() {
         return decode(this).toBuilder();
     }
 
