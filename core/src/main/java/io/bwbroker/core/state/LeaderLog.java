@@ -37,6 +37,7 @@ public final class LeaderLog {
     private final KeyValueStore store;
     private final LongSupplier clockMs;
     private final Map<ByteString, MessageLite> pendingRows = new HashMap<>();
+    private final RowCache cache = new RowCache();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
@@ -148,7 +149,7 @@ public final class LeaderLog {
     public void completeOldestEntry() {
         PendingEntry entry = proposedEntries.removeFirst();
         backlogBytes -= entry.getSizeBytes();
-        entry.writeToStore(store);
+        entry.writeToStore(store, cache);
     }
 
     /** Reverts the state to that of the durable log. */
@@ -161,7 +162,24 @@ public final class LeaderLog {
     /** Returns the row of {@code key}, as the appended records leave it. */
     @SuppressWarnings("unchecked")
     public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
+        MessageLite row = findInMemory(key);
+        if (row != null) {
+            return (T) EncodedMessage.decode(row);
+        }
+        row = store.get(key, parser);
+        if (row != null) {
+            cache.addRow(key, row);
+        }
+        return (T) row;
+    }
+
+    /** Returns whether {@link #find} would answer without reading the disk. */
+    boolean isResident(ByteString key) {
+        return findInMemory(key) != null || store.isResident(key);
+    }
+
+    private @Nullable MessageLite findInMemory(ByteString key) {
         MessageLite row = pendingRows.get(key);
-        return row != null ? (T) EncodedMessage.decode(row) : store.get(key, parser);
+        return row != null ? row : cache.findRow(key);
     }
 }

@@ -124,7 +124,7 @@ public final class PendingEntry implements Transaction {
                 .toByteArray();
     }
 
-    void writeToStore(KeyValueStore store) {
+    void writeToStore(KeyValueStore store, RowCache cache) {
         for (Write write : writes) {
             if (write.value == null) {
                 store.delete(write.key);
@@ -136,6 +136,9 @@ public final class PendingEntry implements Transaction {
                 store.putFinal(write.key, write.value);
             } else {
                 store.put(write.key, write.value);
+            }
+            if (write.visible || write.value == null) {
+                cache.updateRow(write.key, write.value);
             }
             // By identity: a later entry may have written an equal value, with another one in between.
             if (write.visible && pendingRows.get(write.key) == write.value) {

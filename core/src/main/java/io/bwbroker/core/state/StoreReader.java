@@ -9,7 +9,7 @@ import java.util.function.Function;
 /** Reads the store without blocking the state thread. No callback runs once leadership is lost. */
 public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler scheduler) {
     public boolean isResident(ByteString key) {
-        return store.isResident(key);
+        return log.isResident(key);
     }
 
     /** Runs {@code task} once {@code key} is cached. */
@@ -19,7 +19,7 @@ public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler schedule
 
     /** As {@link #prefetch}, but runs {@code task} at once if {@code key} is cached. */
     public void runWhenResident(ByteString key, Runnable task) {
-        if (store.isResident(key)) {
+        if (log.isResident(key)) {
             task.run();
         } else {
             prefetch(key, task);

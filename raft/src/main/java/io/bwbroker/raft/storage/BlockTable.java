@@ -102,12 +102,9 @@ final class BlockTable {
                 if (Arrays.compareUnsigned(entry, Long.BYTES, entry.length, toKey, 0, toKey.length) >= 0) {
                     break;
                 }
-                for (Row row : readBlock(options, Arrays.copyOf(entry, Long.BYTES))) {
-                    if (Arrays.compareUnsigned(row.key(), fromKey) >= 0
-                            && Arrays.compareUnsigned(row.key(), toKey) < 0) {
-                        page.add(row);
-                        byteCount += row.getSize();
-                    }
+                for (Row row : Row.decodeRange(readBlock(options, Arrays.copyOf(entry, Long.BYTES)), fromKey, toKey)) {
+                    page.add(row);
+                    byteCount += row.getSize();
                 }
                 if (byteCount >= minBytes) {
                     break;
@@ -118,13 +115,13 @@ final class BlockTable {
         return page;
     }
 
-    private List<Row> readBlock(ReadOptions options, byte[] number) throws RocksDBException {
+    private ByteBuffer readBlock(ReadOptions options, byte[] number) throws RocksDBException {
         byte[] block = rocks.get(family, options, number);
         if (block == null) {
             throw new RocksDBException(
                     "no block has number=" + Longs.fromByteArray(number),
                     new Status(Status.Code.Corruption, Status.SubCode.None, ""));
         }
-        return Row.decodeRows(ByteBuffer.wrap(block));
+        return ByteBuffer.wrap(block);
     }
 }

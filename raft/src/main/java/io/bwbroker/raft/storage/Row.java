@@ -51,11 +51,32 @@ record Row(byte[] key, byte[] value) {
         return rows;
     }
 
+    /** As {@link #decodeRows(ByteBuffer)}, for sorted rows. It copies only those in {@code [fromKey, toKey)}. */
+    static List<Row> decodeRange(ByteBuffer input, byte[] fromKey, byte[] toKey) {
+        List<Row> rows = new ArrayList<>();
+        while (input.hasRemaining()) {
+            byte[] key = readField(input);
+            if (Arrays.compareUnsigned(key, toKey) >= 0) {
+                break;
+            } else if (Arrays.compareUnsigned(key, fromKey) >= 0) {
+                rows.add(new Row(key, readField(input)));
+            } else {
+                int length = readLength(input);
+                input.position(input.position() + length);
+            }
+        }
+        return rows;
+    }
+
     private static byte[] readField(ByteBuffer input) {
-        int length = input.remaining() < Integer.BYTES ? -1 : input.getInt();
-        Preconditions.checkArgument(length >= 0 && length <= input.remaining(), "chunk or block has a truncated row");
-        byte[] field = new byte[length];
+        byte[] field = new byte[readLength(input)];
         input.get(field);
         return field;
+    }
+
+    private static int readLength(ByteBuffer input) {
+        int length = input.remaining() < Integer.BYTES ? -1 : input.getInt();
+        Preconditions.checkArgument(length >= 0 && length <= input.remaining(), "chunk or block has a truncated row");
+        return length;
     }
 }

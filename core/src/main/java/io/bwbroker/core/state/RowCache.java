@@ -1,0 +1,46 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored rows that a leader has read last, parsed. A replacement reads the same few rows in each of its phases, and a
+ * plain setup finds none. See journal/disruptions.md.
+ */
+final class RowCache {
+    /** Of serialized rows. */
+    private static final long MAX_BYTES = 1 << 20;
+
+    /** The least recently used is first. */
+    private final SequencedMap<ByteString, MessageLite> rows = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long byteCount;
+
+    @Nullable
+    MessageLite findRow(ByteString key) {
+        return rows.isEmpty() ? null : rows.get(key);
+    }
+
+    /** {@code key} is not cached. */
+    void addRow(ByteString key, MessageLite row) {
+        rows.put(key, row);
+        byteCount += row.getSerializedSize();
+        while (byteCount > MAX_BYTES) {
+            byteCount -= rows.pollFirstEntry().getValue().getSerializedSize();
+        }
+    }
+
+    /** Follows a write to the store, or a deletion if {@code row} is null. It adds no key. */
+    void updateRow(ByteString key, @Nullable MessageLite row) {
+        MessageLite previous = rows.isEmpty() ? null : rows.remove(key);
+        if (previous != null) {
+            byteCount -= previous.getSerializedSize();
+            if (row != null) {
+                addRow(key, row);
+            }
+        }
+    }
+}
