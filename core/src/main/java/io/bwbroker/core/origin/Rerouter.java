@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -15,6 +16,7 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -31,10 +33,9 @@ import java.util.stream.Stream;
 /** Replaces impaired reservations on other paths, the earliest start first. One that stays is released at its end, for its credit. */
 final class Rerouter {
     private static final String REQUEST_ID_PREFIX = "reroute-";
-    /** Also under overload, because a feed that is down is more urgent than a new setup. */
-    private static final int MIN_RUNNING_COUNT = 64;
+    /** Most tasks of an access link start nothing, so the window does not limit them. */
+    private static final int MAX_TASKS_PER_TURN = 64;
 
-    private static final int MAX_RUNNING_COUNT = 1024;
     /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
     private static final String SHARE_ID = "";
 
@@ -44,6 +45,34 @@ final class Rerouter {
 
     /** {@code retryMs} is the delay that follows a transient refusal. */
     private record Task(ByteString key, long startS, long retryMs) {}
+
+    /** Reports the round trip of its hold to the window. */
+    private final class RerouteSetup extends Setup {
+        RerouteSetup(Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
+            super(Rerouter.this.coordinator, Relations.createKey(reservation), reservation, search, permit);
+            negotiatingCount++;
+        }
+
+        @Override
+        void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
+            // The time of a search is no queueing.
+            if (accepted.getEarlierRefusalsCount() == 0) {
+                window.recordRoundTrip(
+                        scheduler.getMonotonicMs() - getStartMs(),
+                        permit.getTargetMs(),
+                        runningKeys.size(),
+                        permit.getActiveCount() - negotiatingCount);
+            }
+            negotiatingCount--;
+            super.finishHeld(local, offers, accepted);
+        }
+
+        @Override
+        void finishRefused(Reservation refused, boolean byOrigin) {
+            negotiatingCount--;
+            super.finishRefused(refused, byOrigin);
+        }
+    }
 
     private final DomainState state;
     private final LeaderLog log;
@@ -56,10 +85,11 @@ final class Rerouter {
     private final Scheduler.PeriodicCheck startCheck;
     private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
     private final Set<ByteString> runningKeys = new HashSet<>();
-    /** Holds the duration of a whole replacement at a target, so that the backlog waits here and not in the domains. */
-    private final CongestionWindow window = new CongestionWindow(MAX_RUNNING_COUNT);
-    /** Grows by 1 with each replacement, because the origins of one link all start at once and have no measurement yet. */
-    private int slowStartLimit = MIN_RUNNING_COUNT;
+    private final RerouteWindow window = new RerouteWindow();
+    /** The reroutes that hold a permit. */
+    private int negotiatingCount;
+
+    private boolean continuationScheduled;
 
     Rerouter(
             DomainState state,
@@ -97,17 +127,41 @@ final class Rerouter {
     }
 
     private boolean startTasks() {
-        if (tasks.isEmpty() && runningKeys.isEmpty()) {
-            window.resetSize();
-            slowStartLimit = MIN_RUNNING_COUNT;
-        }
-        while (operating.getAsBoolean()
-                && environment.getMajorityTimeMs().isPresent()
-                && runningKeys.size() < Math.clamp((int) window.getSize(), MIN_RUNNING_COUNT, slowStartLimit)
-                && !tasks.isEmpty()) {
-            runTask(tasks.remove());
+        for (int count = 0; !continuationScheduled && canStartTask(); count++) {
+            if (count < MAX_TASKS_PER_TURN) {
+                runTask(tasks.remove());
+            } else {
+                continuationScheduled = true;
+                scheduler.schedule(1, () -> {
+                    continuationScheduled = false;
+                    startTasks();
+                });
+            }
         }
         return !tasks.isEmpty();
+    }
+
+    private boolean canStartTask() {
+        return !tasks.isEmpty()
+                && runningKeys.size() < window.getSize()
+                && operating.getAsBoolean()
+                && environment.getMajorityTimeMs().isPresent();
+    }
+
+    /** Counts {@code operation} against the window, and runs {@code onEnd} after it. */
+    private void trackOperation(Operation operation, Runnable onEnd) {
+        ByteString key = operation.reservationKey;
+        runningKeys.add(key);
+        operation.addContinuation(() -> scheduler.enqueue(() -> {
+            runningKeys.remove(key);
+            onEnd.run();
+            startTasks();
+            if (runningKeys.isEmpty() && tasks.isEmpty()) {
+                window.resetSize();
+            }
+        }));
+        // One that waits for an unreachable domain must not keep the others waiting.
+        scheduler.schedule(MIN_RETRY_MS, () -> runningKeys.remove(key));
     }
 
     private void runTask(Task task) {
@@ -124,8 +178,12 @@ final class Rerouter {
         if (isChanging(reservation)) {
             addLater(task, BUSY_RETRY_MS);
         } else if (nowS >= reservation.getEndS()) {
-            coordinator.startCompletion(
-                    task.key, Completion.beginRelease(log, reservation, nowS).build(), false);
+            trackOperation(
+                    coordinator.startCompletion(
+                            task.key,
+                            Completion.beginRelease(log, reservation, nowS).build(),
+                            false),
+                    () -> {});
         } else if (failedLinks.isEmpty() || !reservation.getPathList().containsAll(failedLinks)) {
             // No path avoids an access link.
             awaitEnd(task, reservation);
@@ -165,46 +223,30 @@ final class Rerouter {
                     "reroute_failed",
                     Identifiers.createReservationId(state.getDomainId(), old.getCustomer(), old.getRequestId()),
                     String.valueOf(e.getMessage()));
-            retry(task, old);
+            scheduleRetry(task, old);
             return;
         }
-        Setup setup = new Setup(
-                coordinator,
-                Relations.createKey(reservation),
-                reservation,
-                search,
-                coordinator
-                        .getFlowControl()
-                        .admitRecordedSetups(
-                                reservation.toBuilder().setCustomer(SHARE_ID).build(), 1));
-        long startMs = scheduler.getMonotonicMs();
-        runningKeys.add(setup.reservationKey);
-        setup.addContinuation(
-                () -> scheduler.enqueue(() -> finishReplacement(task, old, setup.reservationKey, startMs)));
-        // A replacement that waits for an unreachable domain must not keep the others waiting.
-        scheduler.schedule(MIN_RETRY_MS, () -> runningKeys.remove(setup.reservationKey));
+        RequestQueue.Permit permit = coordinator
+                .getFlowControl()
+                .admitRecordedSetups(
+                        reservation.toBuilder().setCustomer(SHARE_ID).build(), 1);
+        Setup setup = new RerouteSetup(reservation, search, permit);
+        trackOperation(setup, () -> finishReplacement(task, old, setup.reservationKey));
         log.append(LogRecord.newBuilder().setReservation(reservation));
         coordinator.startNegotiation(setup);
     }
 
-    private void finishReplacement(Task task, Reservation old, ByteString key, long startMs) {
+    private void finishReplacement(Task task, Reservation old, ByteString key) {
         Reservation replacement = Objects.requireNonNull(log.findReservation(key));
-        if (!replacement.hasRefusal()) {
-            long nowMs = scheduler.getMonotonicMs();
-            window.recordRoundTrip(Relations.getRoute(replacement), nowMs - startMs, runningKeys.size(), nowMs);
-            slowStartLimit = Math.min(slowStartLimit + 1, MAX_RUNNING_COUNT);
-        }
-        runningKeys.remove(key);
         Refusal.Reason reason = replacement.getRefusal().getReason();
         if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
-            retry(task, old);
+            scheduleRetry(task, old);
         } else if (replacement.hasRefusal()) {
             awaitEnd(task, old);
         }
-        startTasks();
     }
 
-    private void retry(Task task, Reservation reservation) {
+    private void scheduleRetry(Task task, Reservation reservation) {
         addLater(
                 new Task(task.key, task.startS, Math.min(2 * task.retryMs, MAX_RETRY_MS)),
                 Math.min(task.retryMs, getRemainingMs(reservation)));
