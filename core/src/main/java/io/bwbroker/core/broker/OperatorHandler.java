@@ -6,6 +6,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.disruption.TerminationHandler;
+import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
@@ -26,10 +27,10 @@ record OperatorHandler(
 
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         if (change.hasRemoveDescriptor()) {
-            terminations.listBorderHolds(
+            terminations.listBorderAttempts(
                     change.getRemoveDescriptor(),
-                    allocations -> call.runHandler(() -> {
-                        checkBorderUnused(change.getRemoveDescriptor(), allocations.size());
+                    attempts -> call.runHandler(() -> {
+                        checkBorderUnused(change.getRemoveDescriptor(), attempts.size());
                         appendChange(actor, change, call);
                     }));
         } else {
@@ -58,8 +59,7 @@ record OperatorHandler(
     private void checkBorderUnused(String neighbourId, int allocationCount) {
         long count = allocationCount
                 + state.getHolds().getHolds().stream()
-                        .filter(hold -> hold.getUpstreamDomain().equals(neighbourId)
-                                || hold.getDownstreamDomain().equals(neighbourId))
+                        .filter(hold -> Borders.crossesBorder(hold, neighbourId))
                         .count();
         if (count > 0) {
             throw new InvalidInputException(

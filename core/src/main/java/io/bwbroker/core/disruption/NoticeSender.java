@@ -1,5 +1,6 @@
 package io.bwbroker.core.disruption;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -9,10 +10,18 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries disruptions to the origins of their attempts, and repeats them until an origin answers that it has recorded them. */
 public final class NoticeSender {
@@ -20,25 +29,50 @@ public final class NoticeSender {
     private static final long MAX_INTERVAL_MS = 4000;
     private static final long MAX_WRITTEN_OFF_INTERVAL_MS = 60_000;
 
-    /** Leaves room in the sessions and on the state thread for the setups that run meanwhile. */
-    private static final int MAX_NOTICES_PER_CHECK = 1000;
+    /** The unanswered notices of one queue. It limits the backlog in the domains, and the cost of an origin that is down. */
+    private static final int WINDOW_SIZE = 512;
+
+    /** 4,000 notices a second leave the domains time for their setups. */
+    private static final long ROUND_INTERVAL_MS = 10;
+
+    private static final int MAX_NOTICES_PER_ROUND = 40;
+
+    private static final Comparator<Notice> SEND_ORDER =
+            Comparator.<Notice>comparingInt(notice -> notice.sendCount).thenComparingLong(notice -> notice.startS);
 
     private record Key(ByteString attempt, long serial) {}
 
-    private static final class Notice {
-        final LocalAttempt local;
-        final Disruption disruption;
-        final Runnable onSend;
-        final Runnable onNoted;
-        long dueMs = Long.MIN_VALUE;
-        long intervalMs = MIN_INTERVAL_MS;
+    /** Repetitions have a queue of their own, so that notices that get no answer delay no new one. */
+    private record QueueKey(String origin, String neighbourId, boolean repeated) {}
 
-        Notice(LocalAttempt local, Disruption disruption, Runnable onSend, Runnable onNoted) {
-            this.local = local;
+    private static final class Notice {
+        final Key key;
+        final String origin;
+        final String neighbourId;
+        final long startS;
+        final Disruption disruption;
+        final Runnable onNoted;
+        int sendCount;
+        long dueMs;
+
+        @Nullable
+        NoticeQueue queue;
+
+        Notice(LocalAttempt local, Disruption disruption, Runnable onNoted) {
+            this.key = new Key(local.key(), disruption.getSerial());
+            this.origin = local.attempt().getDomains(0);
+            this.neighbourId = local.getUpstreamDomain();
+            this.startS = local.attempt().getStartS();
             this.disruption = disruption;
-            this.onSend = onSend;
             this.onNoted = onNoted;
         }
+    }
+
+    private static final class NoticeQueue {
+        /** It may contain notices that have been answered or replaced. */
+        final Queue<Notice> waiting = new PriorityQueue<>(SEND_ORDER);
+
+        final Set<Notice> unanswered = new LinkedHashSet<>();
     }
 
     private final DomainState state;
@@ -46,8 +80,10 @@ public final class NoticeSender {
     private final BrokerEnvironment environment;
     private final DisruptionRecorder origin;
     private final BooleanSupplier operating;
-    private final Scheduler.PeriodicCheck sendCheck;
-    private final Map<Key, Notice> notices = new LinkedHashMap<>();
+    private final Scheduler.PeriodicCheck timeoutCheck;
+    private final Map<Key, Notice> notices = new HashMap<>();
+    private final Map<QueueKey, NoticeQueue> queues = new LinkedHashMap<>();
+    private boolean roundScheduled;
 
     /** Nothing is sent or recorded while {@code operating} is false. */
     public NoticeSender(
@@ -61,7 +97,7 @@ public final class NoticeSender {
         this.environment = environment;
         this.origin = origin;
         this.operating = operating;
-        this.sendCheck = scheduler.createPeriodicCheck(this::sendDueNotices);
+        this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
     }
 
     /** Handles {@code DISRUPTED} and {@code NOTED}. */
@@ -83,36 +119,88 @@ public final class NoticeSender {
         }
     }
 
-    /** Replaces an earlier notice of the same outage. {@code onSend} runs with each transmission. */
-    void addNotice(LocalAttempt local, Disruption disruption, Runnable onSend, Runnable onNoted) {
-        notices.put(new Key(local.key(), disruption.getSerial()), new Notice(local, disruption, onSend, onNoted));
-        sendCheck.ensureScheduled();
+    /** Returns how long to wait for the answer to a signal about {@code disruption} that repeats {@code sendCount} earlier ones. */
+    static long getIntervalMs(Disruption disruption, int sendCount) {
+        return Math.min(
+                LongMath.saturatedMultiply(MIN_INTERVAL_MS, LongMath.saturatedPow(2, sendCount)),
+                disruption.getWrittenOffDomain().isEmpty() ? MAX_INTERVAL_MS : MAX_WRITTEN_OFF_INTERVAL_MS);
     }
 
-    private boolean sendDueNotices() {
+    boolean isOperating() {
+        return operating.getAsBoolean();
+    }
+
+    /** Replaces an earlier notice of the same outage. */
+    void addNotice(LocalAttempt local, Disruption disruption, Runnable onNoted) {
+        Notice notice = new Notice(local, disruption, onNoted);
+        removeNotice(notice.key);
+        notices.put(notice.key, notice);
+        enqueueNotice(notice);
+        scheduleRound();
+        timeoutCheck.ensureScheduled();
+    }
+
+    private void removeNotice(Key key) {
+        Notice notice = notices.remove(key);
+        if (notice != null && notice.queue != null) {
+            notice.queue.unanswered.remove(notice);
+        }
+    }
+
+    private void enqueueNotice(Notice notice) {
+        notice.queue = queues.computeIfAbsent(
+                new QueueKey(notice.origin, notice.neighbourId, notice.sendCount > 0), _ -> new NoticeQueue());
+        notice.queue.waiting.add(notice);
+    }
+
+    private boolean checkTimeouts() {
         long nowMs = scheduler.getMonotonicMs();
-        if (operating.getAsBoolean()) {
-            for (Notice notice : notices.values().stream()
-                    .filter(notice -> notice.dueMs <= nowMs)
-                    .limit(MAX_NOTICES_PER_CHECK)
-                    .toList()) {
-                notice.dueMs = nowMs + notice.intervalMs;
-                notice.intervalMs = Math.min(
-                        2 * notice.intervalMs,
-                        notice.disruption.getWrittenOffDomain().isEmpty()
-                                ? MAX_INTERVAL_MS
-                                : MAX_WRITTEN_OFF_INTERVAL_MS);
-                relayNotice(notice.local, notice.disruption);
-                notice.onSend.run();
+        List<Notice> overdue = new ArrayList<>();
+        for (NoticeQueue queue : queues.values()) {
+            queue.unanswered.removeIf(notice -> notice.dueMs <= nowMs && overdue.add(notice));
+        }
+        overdue.forEach(this::enqueueNotice);
+        queues.values().removeIf(queue -> queue.waiting.isEmpty() && queue.unanswered.isEmpty());
+        scheduleRound();
+        return !queues.isEmpty();
+    }
+
+    private void scheduleRound() {
+        if (!roundScheduled && findNextQueue() != null) {
+            roundScheduled = true;
+            scheduler.schedule(ROUND_INTERVAL_MS, this::runRound);
+        }
+    }
+
+    private void runRound() {
+        for (int count = 0; count < MAX_NOTICES_PER_ROUND; count++) {
+            NoticeQueue queue = findNextQueue();
+            if (queue == null) {
+                break;
+            }
+            Notice notice = queue.waiting.remove();
+            if (notice.equals(notices.get(notice.key))) {
+                notice.dueMs = scheduler.getMonotonicMs() + getIntervalMs(notice.disruption, notice.sendCount++);
+                queue.unanswered.add(notice);
+                relayNotice(LocalAttempt.parseStored(notice.key.attempt, state.getDomainId()), notice.disruption);
             }
         }
-        return !notices.isEmpty();
+        roundScheduled = false;
+        scheduleRound();
+    }
+
+    /** Returns the queue whose first notice is to be sent next, or null if none may be sent. */
+    private @Nullable NoticeQueue findNextQueue() {
+        return queues.values().stream()
+                .filter(queue -> isOperating() && !queue.waiting.isEmpty() && queue.unanswered.size() < WINDOW_SIZE)
+                .min(Comparator.comparing(queue -> queue.waiting.element(), SEND_ORDER))
+                .orElse(null);
     }
 
     private void relayNotice(LocalAttempt local, Disruption disruption) {
         if (!local.isOrigin()) {
             sendSignal(local.getUpstreamDomain(), Signal.Type.DISRUPTED, local, disruption);
-        } else if (operating.getAsBoolean()) {
+        } else if (isOperating()) {
             origin.recordDisruption(local, disruption, () -> relayAnswer(local, disruption));
         }
     }
@@ -125,7 +213,8 @@ public final class NoticeSender {
         Key key = new Key(local.key(), disruption.getSerial());
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
-            notices.remove(key);
+            removeNotice(key);
+            scheduleRound();
             scheduler.enqueue(notice.onNoted);
         }
     }

@@ -1,6 +1,5 @@
 package io.bwbroker.core.disruption;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -19,7 +18,6 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.OutageStatus;
-import io.bwbroker.proto.Segment;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +33,7 @@ public final class OutageHandler {
     private static final String SYSTEM_ACTOR = "bwbroker";
 
     private static final int FIRST_BATCH_SIZE = 256;
+    private static final int MAX_BATCH_SIZE = 4096;
 
     /** Reads the affected attempts in batches of doubling size, so that the earliest are rerouted while the rest is read. */
     private final class Announcement {
@@ -54,11 +53,11 @@ public final class OutageHandler {
                     .build();
         }
 
-        void sendNotices(List<Hold> holds, List<Allocation> unread, int batchSize) {
+        void sendNotices(List<ByteString> attempts, List<Allocation> unread, int batchSize) {
             if (!isCurrent(outage)) {
                 return;
             }
-            holds.forEach(hold -> sendNotice(hold.getAttempt()));
+            attempts.forEach(this::sendNotice);
             fullyRead = unread.isEmpty();
             if (fullyRead) {
                 checkCompletion();
@@ -66,19 +65,15 @@ public final class OutageHandler {
             }
             int batchEnd = Math.min(batchSize, unread.size());
             reader.readHistory(
-                    history -> history.listSegments(
-                            unread.subList(0, batchEnd),
-                            outage.getStartS(),
-                            allocation -> isAffected(allocation, outage)),
-                    segments -> sendNotices(
-                            Lists.transform(segments, Segment::getHold),
-                            unread.subList(batchEnd, unread.size()),
-                            2 * batchSize));
+                    history -> history.listAttempts(
+                            unread.subList(0, batchEnd), hold -> isAffected(hold.getAllocation(), outage)),
+                    batch -> sendNotices(
+                            batch, unread.subList(batchEnd, unread.size()), Math.min(2 * batchSize, MAX_BATCH_SIZE)));
         }
 
         private void sendNotice(ByteString attempt) {
             if (unansweredAttempts.add(attempt)) {
-                notices.addNotice(LocalAttempt.parseStored(attempt, state.getDomainId()), disruption, () -> {}, () -> {
+                notices.addNotice(LocalAttempt.parseStored(attempt, state.getDomainId()), disruption, () -> {
                     unansweredAttempts.remove(attempt);
                     checkCompletion();
                 });
@@ -115,7 +110,7 @@ public final class OutageHandler {
         this.environment = environment;
         this.configChanges = configChanges;
         this.notices = notices;
-        state.getConfig().getMessage().getOutagesList().forEach(outage -> announce(outage, _ -> {}));
+        state.getConfig().getMessage().getOutagesList().forEach(outage -> announceOutage(outage, _ -> {}));
     }
 
     /** An outage with the same ID and other values is withdrawn. */
@@ -133,7 +128,7 @@ public final class OutageHandler {
         if (existing != null) {
             appendWithdrawal(actor, existing);
         }
-        announce(outage, allocations -> call.succeed(createStatus(outage, allocations)));
+        announceOutage(outage, allocations -> call.succeed(createStatus(outage, allocations)));
     }
 
     public void getOutage(String id, PendingCall<OutageStatus> call) {
@@ -152,17 +147,18 @@ public final class OutageHandler {
                 .build();
         configChanges.append(
                 actor, ConfigChange.newBuilder().setPutOutage(withdrawn).build());
-        announce(withdrawn, _ -> {});
+        announceOutage(withdrawn, _ -> {});
     }
 
     /** A hold that is there now may commit later, and no other can be placed. */
-    private void announce(Outage outage, Consumer<List<Allocation>> onListed) {
-        List<Hold> holds = state.getHolds().getHolds().stream()
+    private void announceOutage(Outage outage, Consumer<List<Allocation>> onListed) {
+        List<ByteString> heldAttempts = state.getHolds().getHolds().stream()
                 .filter(hold -> isAffected(hold.getAllocation(), outage))
+                .map(Hold::getAttempt)
                 .toList();
         listAffected(outage, allocations -> {
             onListed.accept(allocations);
-            new Announcement(outage).sendNotices(holds, allocations, FIRST_BATCH_SIZE);
+            new Announcement(outage).sendNotices(heldAttempts, allocations, FIRST_BATCH_SIZE);
         });
     }
 
@@ -177,7 +173,7 @@ public final class OutageHandler {
                             .setRemoveOutage(outage.getSerial())
                             .build());
         } else if (outage.getEndS() > clockGuard.getPastEndS()) {
-            scheduler.schedule(REPETITION_INTERVAL_MS, () -> announce(outage, _ -> {}));
+            scheduler.schedule(REPETITION_INTERVAL_MS, () -> announceOutage(outage, _ -> {}));
         }
     }
 

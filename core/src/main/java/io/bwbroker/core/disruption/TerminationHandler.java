@@ -8,6 +8,8 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
@@ -15,6 +17,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -24,6 +27,7 @@ import io.bwbroker.proto.WriteOffResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +38,6 @@ public final class TerminationHandler {
     /** Within the timeout of a call. */
     private static final long COMPLETION_WAIT_MS = 3000;
 
-    /** Keeps a write-off from occupying the state thread. */
-    private static final int BATCH_SIZE = 256;
-
     private static final long RECOVERY_POLL_INTERVAL_MS = 1000;
 
     private final DomainState state;
@@ -46,7 +47,10 @@ public final class TerminationHandler {
     private final BrokerEnvironment environment;
     private final Participant participant;
     private final NoticeSender notices;
+    private final BatchQueue batches;
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
+    /** A neighbour has calls exactly while its write-off is in progress. */
+    private final SetMultimap<String, PendingCall<WriteOffResult>> callsByNeighbourId = LinkedHashMultimap.create();
 
     public TerminationHandler(
             DomainState state,
@@ -63,21 +67,21 @@ public final class TerminationHandler {
         this.environment = environment;
         this.participant = participant;
         this.notices = notices;
-        announceStoredTerminations(-1);
+        this.batches = new BatchQueue(log, scheduler, notices::isOperating);
+        resumeStoredTerminations(-1);
     }
 
-    /** A recovery can return more of them. {@code announcedCount} is the number of recovered records at the last reading. */
-    private void announceStoredTerminations(long announcedCount) {
+    /** A recovery can return more of them. {@code resumedCount} is the number of recovered records at the last reading. */
+    private void resumeStoredTerminations(long resumedCount) {
         long recoveredCount = state.getHeader().getRecoveredCount();
-        if (recoveredCount != announcedCount) {
+        if (recoveredCount != resumedCount) {
             reader.readHistory(
-                    history -> history.listRows(Table.TERMINATION, Termination.parser()),
-                    terminations -> terminations.stream()
-                            .filter(termination -> !termination.getComplete())
-                            .forEach(this::announce));
+                    history -> history.listRows(
+                            Table.TERMINATION, Termination.parser(), termination -> !termination.getComplete()),
+                    terminations -> batches.addTasks(terminations, this::executeTermination));
         }
         if (state.findRecoveryState() != null) {
-            scheduler.schedule(RECOVERY_POLL_INTERVAL_MS, () -> announceStoredTerminations(recoveredCount));
+            scheduler.schedule(RECOVERY_POLL_INTERVAL_MS, () -> resumeStoredTerminations(recoveredCount));
         }
     }
 
@@ -85,11 +89,14 @@ public final class TerminationHandler {
         checkReason(reason);
         long nowS = environment.getDomainTimeMs() / 1000;
         reader.readHistory(
-                history -> history.listSegments(
-                        nowS, allocation -> allocation.getReservationId().equals(reservationId)),
-                segments -> {
+                history -> history.listAttempts(
+                        history.listAllocations(
+                                nowS,
+                                allocation -> allocation.getReservationId().equals(reservationId)),
+                        _ -> true),
+                attempts -> {
                     Termination termination = findTermination(reservationId);
-                    if (termination == null && segments.isEmpty()) {
+                    if (termination == null && attempts.isEmpty()) {
                         call.complete(new Reply.Failure<>(
                                 Reply.Kind.NOT_FOUND,
                                 "reservation_id",
@@ -97,9 +104,9 @@ public final class TerminationHandler {
                         return;
                     }
                     if (termination == null) {
-                        termination = start(
+                        termination = startTermination(
                                 actor,
-                                segments.getFirst().getHold(),
+                                attempts.getFirst(),
                                 createDisruption(reason).build());
                     }
                     callsByReservationId.put(reservationId, call);
@@ -108,59 +115,60 @@ public final class TerminationHandler {
                 });
     }
 
-    /** Ends everything that waits for {@code neighbourId} or crosses the border with it. A repetition changes nothing. */
+    /** Ends everything that waits for {@code neighbourId} or crosses the border with it. A repetition joins it, or changes nothing. */
     public void writeOff(String actor, String neighbourId, String reason, PendingCall<WriteOffResult> call) {
         checkReason(reason);
+        boolean inProgress = callsByNeighbourId.containsKey(neighbourId);
+        callsByNeighbourId.put(neighbourId, call);
+        if (inProgress) {
+            return;
+        }
         Disruption disruption =
                 createDisruption(reason).setWrittenOffDomain(neighbourId).build();
         int holdCount = participant.writeOffHolds(neighbourId);
         environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
-        reader.readHistory(
-                history -> history.listRows(Table.PENDING_CREDIT, Hold.parser()),
-                holds -> holds.stream()
-                        .filter(hold -> hold.getDownstreamDomain().equals(neighbourId))
-                        .forEach(hold -> participant.presumeReleased(
-                                LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId()))));
-        listBorderHolds(
-                neighbourId,
-                holds -> terminateBatches(
-                        actor,
-                        disruption,
-                        holds,
-                        () -> call.completeAfterBarrier(new Reply.Success<>(WriteOffResult.newBuilder()
-                                .setHoldCount(holdCount)
-                                .setAllocationCount(holds.size())
-                                .build()))));
+        listBorderAttempts(neighbourId, attempts -> {
+            batches.addTasks(attempts, attempt -> startTermination(actor, attempt, disruption));
+            WriteOffResult result = WriteOffResult.newBuilder()
+                    .setHoldCount(holdCount)
+                    .setAllocationCount(attempts.size())
+                    .build();
+            presumeCredits(
+                    neighbourId,
+                    () -> callsByNeighbourId
+                            .removeAll(neighbourId)
+                            .forEach(waiting -> waiting.completeAfterBarrier(new Reply.Success<>(result))));
+        });
     }
 
-    /** Lists the current and future allocations that cross the border with {@code neighbourId}. */
-    public void listBorderHolds(String neighbourId, Consumer<List<Hold>> onResult) {
+    /** Lists the serialized attempts of the current and future allocations that cross the border with {@code neighbourId}. */
+    public void listBorderAttempts(String neighbourId, Consumer<List<ByteString>> onResult) {
         long nowS = environment.getDomainTimeMs() / 1000;
+        Predicate<Allocation> filter =
+                Borders.createAllocationFilter(state.getConfig().getTopology(), state.getDomainId(), neighbourId);
         reader.readHistory(
-                history -> history.listSegments(nowS, _ -> true).stream()
-                        .map(Segment::getHold)
-                        .filter(hold -> hold.getUpstreamDomain().equals(neighbourId)
-                                || hold.getDownstreamDomain().equals(neighbourId))
-                        .toList(),
+                history -> history.listAttempts(
+                        history.listAllocations(nowS, filter), hold -> Borders.crossesBorder(hold, neighbourId)),
                 onResult);
     }
 
-    private void terminateBatches(String actor, Disruption disruption, List<Hold> holds, Runnable onDone) {
-        int count = Math.min(BATCH_SIZE, holds.size());
-        holds.subList(0, count).forEach(hold -> start(actor, hold, disruption));
-        if (count == holds.size()) {
-            onDone.run();
-        } else {
-            log.getOpenEntry()
-                    .runWhenDurable(() -> scheduler.enqueue(
-                            () -> terminateBatches(actor, disruption, holds.subList(count, holds.size()), onDone)));
-        }
+    /** Completes the releases that wait for {@code neighbourId}. {@code onDone} follows them, and all earlier tasks. */
+    private void presumeCredits(String neighbourId, Runnable onDone) {
+        reader.readHistory(
+                history -> history.listRows(
+                        Table.PENDING_CREDIT,
+                        Hold.parser(),
+                        hold -> hold.getDownstreamDomain().equals(neighbourId)),
+                holds -> {
+                    batches.addTasks(holds, hold -> participant.presumeReleased(parseAttempt(hold.getAttempt())));
+                    batches.addTask(onDone);
+                });
     }
 
-    private Termination start(String actor, Hold hold, Disruption disruption) {
+    private Termination startTermination(String actor, ByteString attempt, Disruption disruption) {
         Termination termination = Termination.newBuilder()
-                .setReservationId(hold.getAllocation().getReservationId())
-                .setAttempt(hold.getAttempt())
+                .setReservationId(parseAttempt(attempt).getReservationId())
+                .setAttempt(attempt)
                 .setDisruption(disruption)
                 .setActor(actor)
                 .build();
@@ -168,17 +176,18 @@ public final class TerminationHandler {
         log.append(LogRecord.newBuilder().setTermination(termination)).runWhenDurable(() -> {
             environment.logEvent(
                     "terminated", termination.getReservationId(), "by " + actor + ": " + disruption.getReason());
-            scheduler.enqueue(() -> announce(termination));
+            scheduler.enqueue(() -> executeTermination(termination));
         });
         return termination;
     }
 
-    private void announce(Termination termination) {
-        LocalAttempt local = LocalAttempt.parseStored(termination.getAttempt(), state.getDomainId());
-        Disruption disruption = termination.getDisruption();
-        notices.addNotice(local, disruption, () -> release(local, disruption), () -> {
-            // An origin that has no such reservation answers before this domain has released.
-            release(local, disruption);
+    /** The origin's release is begun by its coordinator, when it gets the notice. */
+    private void executeTermination(Termination termination) {
+        LocalAttempt local = parseAttempt(termination.getAttempt());
+        if (!local.isOrigin()) {
+            releaseSegment(termination, 0);
+        }
+        notices.addNotice(local, termination.getDisruption(), () -> {
             log.append(LogRecord.newBuilder()
                             .setTermination(termination.toBuilder().setComplete(true)))
                     .markAwaited();
@@ -186,14 +195,25 @@ public final class TerminationHandler {
         });
     }
 
-    /** The origin's release is begun by its coordinator, with the reservation. */
-    private void release(LocalAttempt local, Disruption disruption) {
-        if (!local.isOrigin()) {
-            participant.terminate(local, disruption);
+    /** Releases here and downstream, and repeats that until the credit shows that the downstream domains have released. */
+    private void releaseSegment(Termination termination, int sendCount) {
+        LocalAttempt local = parseAttempt(termination.getAttempt());
+        Segment segment = log.findSegment(local);
+        if (segment != null && segment.hasReleasedAtS() && !segment.getCreditPending()) {
+            return;
         }
-        if (!local.isLast() && disruption.getWrittenOffDomain().equals(local.getDownstreamDomain())) {
+        participant.terminate(local, termination.getDisruption());
+        if (Disruptions.isWriteOff(termination.getDisruption(), local.getDomain(), local.getDownstreamDomain())) {
             participant.presumeReleased(local);
+        } else if (!local.isLast()) {
+            scheduler.schedule(
+                    NoticeSender.getIntervalMs(termination.getDisruption(), sendCount),
+                    () -> batches.addTask(() -> releaseSegment(termination, sendCount + 1)));
         }
+    }
+
+    private LocalAttempt parseAttempt(ByteString attempt) {
+        return LocalAttempt.parseStored(attempt, state.getDomainId());
     }
 
     private void answerCalls(String reservationId) {

@@ -29,6 +29,7 @@ public final class DisruptionRecorder {
     private final ClockGuard clockGuard;
     private final BrokerEnvironment environment;
     private final Coordinator coordinator;
+    private final BooleanSupplier operating;
     private final Rerouter rerouter;
 
     /** Nothing is rerouted while {@code operating} is false. */
@@ -47,6 +48,7 @@ public final class DisruptionRecorder {
         this.clockGuard = clockGuard;
         this.environment = environment;
         this.coordinator = coordinator;
+        this.operating = operating;
         this.rerouter = new Rerouter(state, log, reader, scheduler, clockGuard, environment, coordinator, operating);
     }
 
@@ -57,7 +59,10 @@ public final class DisruptionRecorder {
         Runnable answer = () -> log.getOpenEntry().runWhenDurable(onRecorded);
         reader.runWhenResident(key, () -> {
             Reservation reservation = log.findReservation(key);
-            if (reservation != null && reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+            // A suspended origin may still recover the reservation.
+            if (reservation == null
+                    ? !operating.getAsBoolean()
+                    : reservation.getPhase() == Reservation.Phase.UNDECIDED) {
                 return;
             }
             if (reservation == null
@@ -65,7 +70,10 @@ public final class DisruptionRecorder {
                     || !reservation.getAttempt().equals(local.key())) {
                 answer.run();
             } else if (Disruptions.isTermination(disruption)) {
-                terminate(key, reservation, disruption, answer);
+                terminateReservation(key, reservation, disruption, answer);
+                if (Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain())) {
+                    coordinator.getParticipant().presumeReleased(local);
+                }
             } else if (reservation.getPhase() != Reservation.Phase.COMMITTING
                     && !shortensOutageOfReroute(key, reservation, disruption)) {
                 recordOutage(key, reservation, disruption);
@@ -88,7 +96,7 @@ public final class DisruptionRecorder {
         return a.getDomain().equals(b.getDomain()) && a.getSerial() == b.getSerial();
     }
 
-    private void terminate(ByteString key, Reservation reservation, Disruption disruption, Runnable answer) {
+    private void terminateReservation(ByteString key, Reservation reservation, Disruption disruption, Runnable answer) {
         boolean abandoned = reservation.getPhase() == Reservation.Phase.COMMITTING
                 && !disruption.getWrittenOffDomain().isEmpty();
         if (!abandoned

@@ -139,7 +139,7 @@ record ReleaseHandler(
         }
     }
 
-    /** Rule 3: relayed only with this domain's own durable credit. */
+    /** Rule 3: relayed only with this domain's own durable credit. An empty {@code signal} stands for the answer of a written-off neighbour. */
     void onReleased(LocalAttempt local, Signal signal) {
         Segment segment = log.findSegment(local.key());
         if (segment == null || !segment.hasReleasedAtS()) {
@@ -149,7 +149,16 @@ record ReleaseHandler(
             long releasedAtS = segment.getReleasedAtS();
             List<Long> downstreamTimesS = signal.getReleaseTimesSList();
             boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == releasedAtS);
-            segment = Billing.addDownstreamCredits(segment, signal.getExtraCreditsMicrosList())
+            List<Long> extraCreditsMicros = signal.getType() == Signal.Type.RELEASED
+                    ? signal.getExtraCreditsMicrosList()
+                    : Billing.addDisruptionCredits(
+                                    segment.toBuilder()
+                                            .clearExtraCreditsMicros()
+                                            .build(),
+                                    segment.getDownstreamOffersList(),
+                                    releasedAtS)
+                            .getExtraCreditsMicrosList();
+            segment = Billing.addDownstreamCredits(segment, extraCreditsMicros)
                     .clearCreditPending()
                     .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                     .build();

@@ -41,8 +41,7 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     private void checkLoad(String linkId, long capacityMbps, long startS, long endS) {
         long fromS = Math.max(startS, clockGuard.getPastEndS());
-        long peakMbps =
-                fromS < endS ? state.getLinks().getCalendar(linkId).getTotal().getPeak(fromS, endS) : 0;
+        long peakMbps = getPeakMbps(linkId, fromS, endS);
         if (peakMbps > capacityMbps) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
@@ -53,8 +52,7 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
     }
 
     private void checkUnused(String linkId) {
-        long peakMbps =
-                state.getLinks().getCalendar(linkId).getTotal().getPeak(clockGuard.getPastEndS(), Long.MAX_VALUE);
+        long peakMbps = getPeakMbps(linkId, clockGuard.getPastEndS(), Long.MAX_VALUE);
         if (peakMbps > 0) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
@@ -62,5 +60,9 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
                     linkId + " has up to " + peakMbps
                             + " Mbps committed or held; declare an outage, or terminate its reservations");
         }
+    }
+
+    private long getPeakMbps(String linkId, long startS, long endS) {
+        return startS < endS ? state.getLinks().getCalendar(linkId).getTotal().getPeak(startS, endS) : 0;
     }
 }

@@ -113,12 +113,7 @@ class DisruptionTest {
         int feedCount = 300;
         spec.addLink("spare", "d1", "d2", Scenario.CAPACITY_MBPS);
         spec.addLink("direct", "d0", "d2", Scenario.CAPACITY_MBPS);
-        ReservationRequest.Builder request =
-                request().setMbps(10).setPath(Path.newBuilder().addLinks("l0").addLinks("l1"));
-        book(request);
-        for (int i = 1; i < feedCount; i++) {
-            scenario.reserve("feed" + i, request);
-        }
+        bookFeeds(feedCount);
 
         scenario.dropTypes(Signal.Type.HELD);
         assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedCount()).isEqualTo(feedCount);
@@ -127,7 +122,7 @@ class DisruptionTest {
         assertThat(scenario.listSent("d0", "d1", Signal.Type.HOLD).stream()
                         .map(Signal::getAttempt)
                         .distinct())
-                .hasSize(feedCount + 64);
+                .hasSize(feedCount + 8);
 
         scenario.dropTypes();
         scenario.runForMs(2_000);
@@ -246,7 +241,8 @@ class DisruptionTest {
     @ParameterizedTest
     @CsvSource({"d0, d1", "d1, d2"})
     void writeOffOfADownstreamNeighbourReleasesAsFarAsTheBorder(String domainId, String neighbourId) {
-        book(request());
+        keepEverything();
+        Reservation old = book(request().setStartS(EPOCH_S + 36_000));
         scenario.dropSignals(envelope -> envelope.to().equals(neighbourId));
         disconnect(domainId, neighbourId);
 
@@ -257,6 +253,55 @@ class DisruptionTest {
         assertThat(get("old").getPhase()).isEqualTo(Phase.RELEASED);
         assertThat(scenario.getModel(domainId).listCredits("d0/jelvane/old")).hasSize(1);
         assertThat(scenario.getModel(neighbourId).listCredits("d0/jelvane/old")).isEmpty();
+        assertThat(sumCredits("old")).isEqualTo(old.getTotalMicros());
+    }
+
+    @Test
+    void largeWriteOffRunsInBatchesAndCostsLittleAfterwards() {
+        int feedCount = 700;
+        bookFeeds(feedCount);
+        scenario.dropSignals(
+                envelope -> envelope.to().equals("d0") || envelope.signal().getType() == Signal.Type.RELEASE);
+        disconnect("d1", "d0");
+
+        ClientCall<WriteOffResult> first = writeOff("d1", "d0");
+        ClientCall<WriteOffResult> repeated = writeOff("d1", "d0");
+        scenario.runForMs(1_000);
+        assertThat(first.getValue().getAllocationCount()).isEqualTo(feedCount);
+        assertThat(repeated.getValue().getAllocationCount()).isIn(feedCount, 0);
+        assertThat(getPeakMbps("d1")).isZero();
+
+        // The next leader repeats the lost signals, although the origin never answers.
+        scenario.crashLeader("d1");
+        scenario.runForMs(1_000);
+        scenario.dropSignals(envelope -> envelope.to().equals("d0"));
+        scenario.runForMs(10_000);
+        assertThat(getPeakMbps("d2")).isZero();
+
+        scenario.runForMs(300_000);
+        int noticeCount = scenario.listSent("d1", "d0", Signal.Type.DISRUPTED).size();
+        int releaseCount = scenario.listSent("d1", "d2", Signal.Type.RELEASE).size();
+        scenario.runForMs(60_000);
+        assertThat(scenario.listSent("d1", "d0", Signal.Type.DISRUPTED).size() - noticeCount)
+                .isBetween(1, 512);
+        assertThat(scenario.listSent("d1", "d2", Signal.Type.RELEASE).size()).isEqualTo(releaseCount);
+    }
+
+    @Test
+    void unansweredNoticesDelayNoNewOne() {
+        bookFeeds(700);
+        scenario.dropTypes(Signal.Type.NOTED);
+        putOutage("d2", "d2-destination", 0, 7_200);
+        scenario.runForMs(20_000);
+        assertThat(listEventTypes().stream().filter(Event.Type.IMPAIRED::equals).count())
+                .isEqualTo(700);
+
+        this.<Termination>call(
+                "d2", (broker, callback) -> broker.terminate("operator", "d0/jelvane/old", "unpaid", callback));
+        scenario.runForMs(100);
+
+        assertThat(listEventTypes().getLast()).isEqualTo(Event.Type.TERMINATED);
+        finish(Phase.RELEASED);
     }
 
     @Test
@@ -333,6 +378,15 @@ class DisruptionTest {
         return scenario.reserve("old", request).getValue();
     }
 
+    private void bookFeeds(int feedCount) {
+        ReservationRequest.Builder request =
+                request().setMbps(10).setPath(Path.newBuilder().addLinks("l0").addLinks("l1"));
+        book(request);
+        for (int i = 1; i < feedCount; i++) {
+            scenario.reserve("feed" + i, request);
+        }
+    }
+
     private static ReservationRequest.Builder request() {
         return Scenario.createRequest("d0", "d2", 6_000).toBuilder().setStartS(EPOCH_S);
     }
@@ -379,6 +433,13 @@ class DisruptionTest {
 
     private Reservation get(String requestId) {
         return scenario.getModel("d0").findReservation("d0/jelvane/" + requestId);
+    }
+
+    private long getPeakMbps(String domainId) {
+        return scenario.getLeader(domainId).getBroker().getLocalView().listLinks().stream()
+                .mapToLong(LinkLoad::peakTotalMbps)
+                .max()
+                .orElseThrow();
     }
 
     private long sumCredits(String requestId) {

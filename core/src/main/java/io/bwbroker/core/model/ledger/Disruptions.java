@@ -22,6 +22,13 @@ public final class Disruptions {
         return isTermination(disruption) && disruption.getDomain().equals(domainId);
     }
 
+    /** Returns whether {@code domainId} has given up {@code neighbourId}, which is empty at the end of a path. */
+    public static boolean isWriteOff(Disruption disruption, String domainId, String neighbourId) {
+        return !neighbourId.isEmpty()
+                && disruption.getWrittenOffDomain().equals(neighbourId)
+                && disruption.getDomain().equals(domainId);
+    }
+
     public static boolean overlaps(Disruption disruption, long startS, long endS) {
         return Math.max(startS, disruption.getStartS()) < Math.min(endS, disruption.getEndS());
     }

@@ -7,20 +7,22 @@ import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a domain's records from a view of its store, on any thread. A visitor returns false to stop. */
 public record History(KeyValueView view) {
@@ -57,38 +59,37 @@ public record History(KeyValueView view) {
         return allocations;
     }
 
-    /** Returns the segments of {@link #listAllocations}. */
-    public List<Segment> listSegments(long timeS, Predicate<Allocation> filter) {
-        return listSegments(listAllocations(timeS, filter), timeS, filter);
-    }
-
-    /** Reads only the segments of {@code allocations}, unless one of them has format version 1. */
-    public List<Segment> listSegments(List<Allocation> allocations, long timeS, Predicate<Allocation> filter) {
-        Set<ByteString> keyPrefixes = new LinkedHashSet<>();
-        allocations.forEach(allocation -> keyPrefixes.add(createSegmentKeyPrefix(allocation)));
-        List<Segment> segments = new ArrayList<>();
-        ByteString tablePrefix = Table.SEGMENT.getFirstKey();
-        for (ByteString prefix : keyPrefixes.contains(tablePrefix) ? Set.of(tablePrefix) : keyPrefixes) {
-            view.scan(prefix, prefix.concat(ByteString.fromHex("ff")), Segment.parser(), segment -> {
-                Allocation allocation = segment.getHold().getAllocation();
-                if (segment.hasHold()
-                        && !segment.hasReleasedAtS()
-                        && allocation.getEndS() > timeS
-                        && filter.test(allocation)) {
-                    segments.add(segment);
+    /** Returns the serialized attempts of those of {@code allocations} that are unreleased and whose hold passes {@code filter}, in order. */
+    public List<ByteString> listAttempts(List<Allocation> allocations, Predicate<Hold> filter) {
+        Map<String, List<ByteString>> attemptsByReservationId = new LinkedHashMap<>();
+        allocations.forEach(
+                allocation -> attemptsByReservationId.put(allocation.getReservationId(), new ArrayList<>(1)));
+        for (SegmentRange range : SegmentRange.listRanges(allocations)) {
+            view.scan(range.fromKey(), range.toKey(), Segment.parser(), segment -> {
+                Hold hold = segment.getHold();
+                List<ByteString> attempts =
+                        attemptsByReservationId.get(hold.getAllocation().getReservationId());
+                if (attempts != null && !segment.hasReleasedAtS() && filter.test(hold)) {
+                    attempts.add(hold.getAttempt());
                 }
                 return true;
             });
         }
-        segments.sort(Comparator.comparingLong(
-                segment -> segment.getHold().getAllocation().getStartS()));
-        return segments;
+        return attemptsByReservationId.values().stream().flatMap(List::stream).toList();
+    }
+
+    public @Nullable Termination findTermination(String reservationId) {
+        return view.get(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
     }
 
     /** Returns the rows of a table that has few. */
     public <T extends MessageLite> List<T> listRows(Table table, Parser<T> parser) {
+        return listRows(table, parser, _ -> true);
+    }
+
+    public <T extends MessageLite> List<T> listRows(Table table, Parser<T> parser, Predicate<T> filter) {
         List<T> rows = new ArrayList<>();
-        view.scan(table.getFirstKey(), table.getEndKey(), parser, rows::add);
+        view.scan(table.getFirstKey(), table.getEndKey(), parser, row -> !filter.test(row) || rows.add(row));
         return rows;
     }
 
@@ -120,19 +121,6 @@ public record History(KeyValueView view) {
                 Table.DOCUMENT.getEndKey(),
                 Document.parser(),
                 document -> document.getName().startsWith(namePrefix) && visitor.test(document));
-    }
-
-    /** An allocation of format version 1 does not name its attempt, so its prefix is that of the whole table. */
-    private static ByteString createSegmentKeyPrefix(Allocation allocation) {
-        String reservationId = allocation.getReservationId();
-        return allocation.getIngress().isEmpty()
-                ? Table.SEGMENT.getFirstKey()
-                : Table.SEGMENT.createKey(Attempt.newBuilder()
-                        .setTerm(allocation.getAttemptTerm())
-                        .setSequence(allocation.getAttemptSequence())
-                        .addDomains(reservationId.substring(0, reservationId.indexOf('/')))
-                        .build()
-                        .toByteString());
     }
 
     private <T extends MessageLite> void scanAfter(Table table, long afterSeq, Parser<T> parser, Predicate<T> visitor) {
