@@ -20,7 +20,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from acceptance.api import DomainClient
@@ -141,6 +141,8 @@ class OutageBenchmark:
             arguments = ["topology", "generate", "--domains", str(self.options.domains), "--output", source[1]]
             subprocess.run([self.options.launcher, *arguments], check=True)
         self.run_command("cluster", "up", *source)
+
+    def preload_federation(self) -> None:
         for manifest in json.loads((self.directory / "cluster.json").read_text())["domains"]:
             domain = self.domains[manifest["id"]] = DomainClient(manifest, [])
             self.nodes += [Node(node, domain, self.directory) for node in manifest["nodes"]]
@@ -251,7 +253,8 @@ class OutageBenchmark:
         print("  future  ", format_times(outcomes[key][0] for key in starts_s.keys() - running_ids))
         print("  outcomes", dict(Counter(outcomes[key][1] for key in starts_s)), "retried", dict(transient_counts))
         call_domain(owner, "DELETE", path)
-        self.run_command("cluster", "up")
+        if kill_leaders:
+            self.run_command("cluster", "up")
 
     def run_case(self, name: str) -> None:
         self.case_count += 1
@@ -274,18 +277,21 @@ def run_benchmark() -> None:
     parser.add_argument("--preload", type=int, default=68_000, help="running feeds in the federation (%(default)s)")
     parser.add_argument("--feeds", type=int, default=5000, help="feeds on the link (%(default)s)")
     parser.add_argument("--launcher", default=LAUNCHER, help="the bwbroker command")
+    parser.add_argument(
+        "--dir", type=Path, help="a new, running federation to use; kill needs its nodes on this machine"
+    )
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as work_directory:
-        benchmark = OutageBenchmark(options, Path(work_directory) / "federation")
-        try:
+    with tempfile.TemporaryDirectory() as work_directory, ExitStack() as cleanup:
+        benchmark = OutageBenchmark(options, options.dir or Path(work_directory) / "federation")
+        if not options.dir:
+            cleanup.callback(benchmark.run_command, "cluster", "down")
             benchmark.start_federation()
-            benchmark.select_link()
-            for name in options.cases:
-                benchmark.run_case(name)
-            print(benchmark.run_command("audit"))
-            print(benchmark.run_command("reconcile").splitlines()[-1])
-        finally:
-            benchmark.run_command("cluster", "down")
+        benchmark.preload_federation()
+        benchmark.select_link()
+        for name in options.cases:
+            benchmark.run_case(name)
+        print(benchmark.run_command("audit"))
+        print(benchmark.run_command("reconcile").splitlines()[-1])
 
 
 if __name__ == "__main__":
