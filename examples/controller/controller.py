@@ -111,6 +111,8 @@ def run_command(command, action, allocation):
     except subprocess.SubprocessError as failure:
         print(f"warning: {failure}", file=sys.stderr)
         return False
+    except OSError as failure:
+        sys.exit(f"error: cannot run COMMAND: {failure}")
 
 
 def run_due_commands(database, command, lead_s):

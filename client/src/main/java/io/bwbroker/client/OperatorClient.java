@@ -35,6 +35,8 @@ public final class OperatorClient implements AutoCloseable {
 
     public record LinkLoad(String id, long capacityMbps, long peakCommittedMbps, long peakTotalMbps) {}
 
+    public record WriteOff(String neighbour, long holdCount, long allocationCount) {}
+
     public record Hold(String reservationId, List<String> links, long mbps, Instant start, Instant end, long ageMs) {}
 
     public record Allocation(String reservationId, List<String> links, long mbps, Instant start, Instant end) {}
@@ -144,6 +146,13 @@ public final class OperatorClient implements AutoCloseable {
     public void terminateReservation(String reservationId, String reason) {
         transport.requireSuccess(transport.send(new HttpCall(
                 "POST", "/v1/domain/terminations", Map.of("reservation_id", reservationId, "reason", reason), true)));
+    }
+
+    /** Frees the holds and allocations of a neighbour that will not return. A repetition joins a write-off in progress. */
+    public WriteOff writeOffNeighbour(String neighbour, String reason) {
+        HttpCall call =
+                new HttpCall("POST", "/v1/domain/write-offs", Map.of("neighbour", neighbour, "reason", reason), true);
+        return Json.read(transport.requireSuccess(transport.send(call)), WriteOff.class);
     }
 
     public EventFeed<AllocationEvent> getEvents() {

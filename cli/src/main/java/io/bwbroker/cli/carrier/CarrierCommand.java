@@ -1,6 +1,5 @@
 package io.bwbroker.cli.carrier;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DocumentFile;
 import io.bwbroker.cli.support.nodes.LocalCluster;
@@ -153,12 +152,15 @@ public final class CarrierCommand {
             @Parameters(paramLabel = "NEIGHBOUR", description = "A carrier that is not connected.") String neighbour,
             @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Recorded.")
                     String reason) {
-        JsonNode result = carrier.call("POST", "write-offs", Map.of("neighbour", neighbour, "reason", reason));
-        System.out.printf(
-                "Wrote off %s: holds %d, allocations %d.%n",
-                neighbour,
-                result.path("hold_count").asLong(),
-                result.path("allocation_count").asLong());
+        try (OperatorClient operator = carrier.openOperator()) {
+            OperatorClient.WriteOff result = operator.writeOffNeighbour(neighbour, reason);
+            System.out.printf(
+                    "Wrote off %s: holds %d, allocations %d.%n",
+                    neighbour, result.holdCount(), result.allocationCount());
+        } catch (OutcomeUnknownException failure) {
+            throw new CommandException(
+                    "the write-off has not finished yet; repeat this command. Cause: " + failure.getMessage(), failure);
+        }
     }
 
     @Command(

@@ -1,8 +1,10 @@
 package io.bwbroker.node.reconcile;
 
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Proposal;
@@ -74,8 +76,8 @@ record Border(Proposal proposal, boolean initiator) {
     LedgerPosition scanEntries(
             LocalDomain.LedgerSnapshot snapshot, LedgerPosition start, BiConsumer<BorderEntry, LedgerEntry> visitor) {
         History history = new History(snapshot.rows());
-        Projection charges = new Projection(false, start.chargeSeq(), snapshot.timeMs(), visitor);
-        Projection credits = new Projection(true, start.creditSeq(), snapshot.timeMs(), visitor);
+        Projection charges = new Projection(false, start.chargeSeq(), snapshot, visitor);
+        Projection credits = new Projection(true, start.creditSeq(), snapshot, visitor);
         history.scanCharges(start.chargeSeq(), charges);
         history.scanCredits(start.creditSeq(), credits);
         return new LedgerPosition(charges.lastSeq, credits.lastSeq);
@@ -83,14 +85,20 @@ record Border(Proposal proposal, boolean initiator) {
 
     private final class Projection implements Predicate<LedgerEntry> {
         private final boolean credit;
+        private final History history;
         private final long recentTimeMs;
         private final BiConsumer<BorderEntry, LedgerEntry> visitor;
         private long lastSeq;
 
-        Projection(boolean credit, long lastSeq, long nowMs, BiConsumer<BorderEntry, LedgerEntry> visitor) {
+        Projection(
+                boolean credit,
+                long lastSeq,
+                LocalDomain.LedgerSnapshot snapshot,
+                BiConsumer<BorderEntry, LedgerEntry> visitor) {
             this.credit = credit;
             this.lastSeq = lastSeq;
-            this.recentTimeMs = nowMs - MAX_RELEASE_DELAY.toMillis();
+            this.history = new History(snapshot.rows());
+            this.recentTimeMs = snapshot.timeMs() - MAX_RELEASE_DELAY.toMillis();
             this.visitor = visitor;
         }
 
@@ -107,11 +115,19 @@ record Border(Proposal proposal, boolean initiator) {
                                 .setMicros(
                                         entry.getDownstreamMicros() + (localIsUpstream ? 0 : entry.getAmountMicros()))
                                 .setBillingTimeS(billingTimeS)
-                                .setRecent(credit && entry.getTimeMs() > recentTimeMs)
+                                .setRecent(credit && entry.getTimeMs() > recentTimeMs && !isPresumed(entry))
                                 .build(),
                         entry);
             }
             return true;
+        }
+
+        /** No release follows the credit of a write-off across the border, so it is a difference at once. */
+        private boolean isPresumed(LedgerEntry entry) {
+            Termination termination = history.findTermination(entry.getReservationId());
+            return termination != null
+                    && Disruptions.isWriteOff(termination.getDisruption(), getLocalId(), entry.getDownstreamDomain())
+                    && entry.getDownstreamDomain().equals(getNeighbourId());
         }
     }
 }
