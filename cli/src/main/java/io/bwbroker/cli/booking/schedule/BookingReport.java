@@ -139,8 +139,8 @@ record BookingReport(List<BookingResult> results, String currency) {
                         && !GroupRequests.isCausedBySibling(result.refusal())
                         && result.row().labels().containsKey(groupLabel))
                 .limit(MAX_PRINTED_ERROR_COUNT)
-                .forEach(result -> output.println(
-                        Formats.escapeControlCharacters("  %s is refused as a whole, because of %s in row %d"
+                .forEach(result -> output.println(Formats.escapeControlCharacters(
+                        "  %s: nothing was added or changed, because %s in row %d was refused"
                                 .formatted(
                                         result.row().labels().get(groupLabel),
                                         result.requestId(),

@@ -40,8 +40,11 @@ final class ExistingBookings {
     private static final int MAX_CONCURRENT_LOOKUPS = 32;
 
     private final OriginResults<Map<String, Reservation>> results;
+    private final boolean complete;
 
-    ExistingBookings(OriginResults<Map<String, Reservation>> results) {
+    /** {@code complete} says that {@code results} has all of the customer's reservations. */
+    ExistingBookings(OriginResults<Map<String, Reservation>> results, boolean complete) {
+        this.complete = complete;
         this.results = results;
     }
 
@@ -51,25 +54,27 @@ final class ExistingBookings {
                 .flatMap(row -> Stream.of(row.requestId(), row.getBackupRequestId()))
                 .filter(Identifiers::isValidRequestId)
                 .collect(Collectors.toSet());
-        return new ExistingBookings(federation.tryAllOrigins(origin -> fetchFeeds(origin, requestIds)));
+        return new ExistingBookings(federation.tryAllOrigins(origin -> fetchFeeds(origin, requestIds)), false);
     }
 
     /** Fetches every reservation, and waits for those that an interrupted run has left pending. */
     static ExistingBookings fetchAll(FederationClient federation) {
-        return new ExistingBookings(federation.tryAllOrigins(origin -> {
-            Instant deadline = Instant.now().plus(PENDING_TIMEOUT);
-            while (true) {
-                Map<String, Reservation> reservations = origin.list(ReservationFilter.ALL)
-                        .collect(Collectors.toMap(Reservation::requestId, reservation -> reservation));
-                if (Instant.now().isAfter(deadline)
-                        || reservations.values().stream()
-                                .noneMatch(reservation -> reservation.outcome() == Reservation.Outcome.PENDING
-                                        && reservation.labels().containsKey(ScheduleIdentity.LABEL))) {
-                    return reservations;
-                }
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
-            }
-        }));
+        return new ExistingBookings(
+                federation.tryAllOrigins(origin -> {
+                    Instant deadline = Instant.now().plus(PENDING_TIMEOUT);
+                    while (true) {
+                        Map<String, Reservation> reservations = origin.list(ReservationFilter.ALL)
+                                .collect(Collectors.toMap(Reservation::requestId, reservation -> reservation));
+                        if (Instant.now().isAfter(deadline)
+                                || reservations.values().stream()
+                                        .noneMatch(reservation -> reservation.outcome() == Reservation.Outcome.PENDING
+                                                && reservation.labels().containsKey(ScheduleIdentity.LABEL))) {
+                            return reservations;
+                        }
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+                    }
+                }),
+                true);
     }
 
     Map<String, Reservation> getReservations(String origin) {
@@ -78,6 +83,19 @@ final class ExistingBookings {
 
     Stream<Reservation> streamAll() {
         return results.values().values().stream().flatMap(reservations -> reservations.values().stream());
+    }
+
+    /** Returns every reservation with the label. It asks the origins unless all reservations are known. */
+    Stream<Reservation> streamWithLabel(String name, String value, FederationClient federation) {
+        return complete
+                ? streamAll()
+                        .filter(reservation -> value.equals(reservation.labels().get(name)))
+                : federation
+                        .callAllOrigins(origin -> origin.list(ReservationFilter.ALL.withLabel(name, value))
+                                .toList())
+                        .values()
+                        .stream()
+                        .flatMap(List::stream);
     }
 
     Lineage getLineage(String origin) {

@@ -3,7 +3,6 @@ package io.bwbroker.cli.booking.schedule;
 import io.bwbroker.cli.booking.Lineage;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.ReservationFilter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +41,7 @@ final class ScheduleIdentity {
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .filter(shared -> shared.getKey().startsWith(prefix)
                         || (existing.getFailures().isEmpty()
-                                && 2 * shared.getValue() >= countFeeds(shared.getKey(), federation)))
+                                && 2 * shared.getValue() >= countFeeds(shared.getKey(), existing, federation)))
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElseGet(() -> prefix
@@ -64,16 +63,11 @@ final class ScheduleIdentity {
     }
 
     /** Counts neither backups nor extensions. */
-    private static long countFeeds(String name, FederationClient federation) {
-        return federation
-                .callAllOrigins(origin -> origin.list(ReservationFilter.ALL.withLabel(LABEL, name))
-                        .filter(reservation -> reservation.isBooked()
-                                && reservation.diverseFrom() == null
-                                && reservation.extendedRequestId() == null)
-                        .count())
-                .values()
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
+    private static long countFeeds(String name, ExistingBookings existing, FederationClient federation) {
+        return existing.streamWithLabel(LABEL, name, federation)
+                .filter(reservation -> reservation.isBooked()
+                        && reservation.diverseFrom() == null
+                        && reservation.extendedRequestId() == null)
+                .count();
     }
 }

@@ -31,7 +31,8 @@ class UnknownOutcomeTest {
                 .mapToObj(index -> new ScheduleRow(
                         index, "r" + index, "stadium", "studio", 1, start, start.plusSeconds(60), index == 0))
                 .toList();
-        var existing = new ExistingBookings(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()));
+        var existing =
+                new ExistingBookings(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), true);
         var endpoint = new DomainEndpoint("a", List.of(URI.create("https://127.0.0.1:1")), Path.of("ca.pem"));
         var federation = new FederationClient(Map.of("a", new BrokerClient(endpoint, "token")), Map.of("stadium", "a"));
         // A closed client opens no connection, and ends each call as a timeout does.

@@ -110,7 +110,7 @@ class RevisionIT {
         Path file = writeSchedule("large.csv", createRows("large", 3, "arena", getTime(30, 12), "no"));
 
         assertThat(run(1, "book " + file + " --group-by match"))
-                .contains("3 refused", "capacity", "large is refused as a whole")
+                .contains("3 refused", "capacity", "large: nothing was added or changed")
                 .doesNotContain("policy");
         assertThat(listBooked("large")).isEmpty();
 
