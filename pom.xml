@@ -14,6 +14,7 @@
     <module>raft</module>
     <module>node</module>
     <module>cli</module>
+    <module>image</module>
     <module>lab</module>
     <module>simulation</module>
   </modules>

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -54,6 +55,7 @@ class Node:
         self.host: str = manifest["host"]
         self.url: str = manifest["url"]
         self.command: list[str] = manifest["command"]
+        self.launch_command: list[str] = manifest.get("image_command", self.command)
         self.data_directory = Path(manifest["data_dir"])
         self.pid_file = Path(manifest["pid_file"])
         self.domain = domain
@@ -86,7 +88,7 @@ class Node:
         with (self._cluster_directory.parent / f"{self.id}.log").open("ab") as log:
             # In the caller's process group, a paused node would get SIGHUP when that group becomes orphaned.
             self._child = subprocess.Popen(
-                command or self.command, stdout=log, stderr=log, cwd="/", start_new_session=True
+                command or self.launch_command, stdout=log, stderr=log, cwd="/", start_new_session=True
             )
 
     def wait_for_pid_file(self) -> None:
@@ -177,8 +179,16 @@ class Cluster:
             if not self.nodes and self.directory.exists():
                 # An interrupted `cluster up` leaves the nodes that it has started.
                 self.run_command("cluster", "down")
+        missing_registrations = self._list_missing_registrations()
+        assert not missing_registrations, f"NodeFeature lacks {missing_registrations}; see {self.work_directory}"
         if not self.keep_directory:
             shutil.rmtree(self.work_directory)
+
+    def _list_missing_registrations(self) -> set[bytes]:
+        """A native image logs each use of reflection, JNI or a resource that its compilation did not expect."""
+        pattern = re.compile(rb"Missing\w+RegistrationError: (.*?)\. To allow")
+        log_files = [*self.work_directory.glob("*.log"), *self.directory.glob("domains/*/nodes/*/node.log")]
+        return {match for file in log_files for match in pattern.findall(file.read_bytes())}
 
     @classmethod
     def close_all(cls) -> None:

@@ -22,6 +22,13 @@
       <groupId>io.bwbroker</groupId>
       <artifactId>bwbroker-cli</artifactId>
     </dependency>
+    <!-- Only orders the build: packaging/assemble copies its files. -->
+    <dependency>
+      <groupId>io.bwbroker</groupId>
+      <artifactId>bwbroker-image</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

@@ -43,6 +43,7 @@ class ArchitectureTest {
             raft.storage raft.log raft.replica
             node.json node.config node.documents node.security node.network node.peer node.http.transport node.http
                 node.http.listing node.reconcile node.backup node.routes.metrics node.routes node
+            image
             client
             cli.support cli.support.text cli.support.nodes cli.booking cli.booking.schedule cli.booking.statement
                 cli.console cli.carrier.reconcile cli.carrier cli

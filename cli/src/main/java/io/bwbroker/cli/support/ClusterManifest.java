@@ -1,5 +1,6 @@
 package io.bwbroker.cli.support;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -10,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The content of {@code cluster.json}: how to reach, start and stop every node of a federation. */
 public record ClusterManifest(int formatVersion, List<Domain> domains) {
@@ -29,8 +31,18 @@ public record ClusterManifest(int formatVersion, List<Domain> domains) {
             List<String> sites,
             List<Node> nodes) {}
 
+    /** @param imageCommand starts the same node as {@code command} from the native image; null if JVMs are used */
     public record Node(
-            String id, String host, String url, String dataDir, String pidFile, String logFile, List<String> command) {}
+            String id,
+            String host,
+            String url,
+            String dataDir,
+            String pidFile,
+            String logFile,
+            List<String> command,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<String> imageCommand) {}
 
     public static ClusterManifest read(Path clusterDirectory) throws IOException {
         return MAPPER.readValue(clusterDirectory.resolve(FILE_NAME).toFile(), ClusterManifest.class);

@@ -101,8 +101,16 @@ final class FaultInjector {
                 replaceJvmFlags(command);
             }
             command.addAll(1, extraFlags.getOrDefault(node, List.of()));
+            List<String> imageCommand = command.equals(node.command()) ? node.imageCommand() : null;
             cluster.startNode(new Node(
-                    node.id(), node.host(), node.url(), node.dataDir(), node.pidFile(), node.logFile(), command));
+                    node.id(),
+                    node.host(),
+                    node.url(),
+                    node.dataDir(),
+                    node.pidFile(),
+                    node.logFile(),
+                    command,
+                    imageCommand));
             downNodes.remove(node);
         }
     }
@@ -117,8 +125,7 @@ final class FaultInjector {
 
     private static void replaceJvmFlags(List<String> command) {
         List<String> flags = command.subList(1, command.indexOf("-cp"));
-        List<String> userFlags =
-                List.of(System.getenv().getOrDefault("BWBROKER_NODE_OPTS", "").split("\\s+"));
+        List<String> userFlags = NodeJvm.listUserFlags();
         flags.removeIf(flag -> !flag.startsWith("-Djava.library.path=") && !userFlags.contains(flag));
         flags.addFirst("@" + Installation.locateCurrent().getNodeJar().resolveSibling("node.options"));
     }

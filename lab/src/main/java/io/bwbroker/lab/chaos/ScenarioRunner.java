@@ -7,6 +7,7 @@ import io.bwbroker.client.BrokerException;
 import io.bwbroker.lab.audit.AuditReport;
 import io.bwbroker.lab.chaos.ScenarioResult.Status;
 import io.bwbroker.lab.cluster.FederationWarmUp;
+import io.bwbroker.lab.cluster.NodePreparation;
 import io.bwbroker.lab.cluster.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ record ScenarioRunner(@Nullable Double ratePerS, long seed, Duration warmUpTime,
 
     /** Keeps the cluster's directory, with the logs and the history, if the scenario fails. */
     ScenarioResult runOnNewCluster(Scenario scenario, Federation federation) throws IOException, InterruptedException {
+        NodePreparation.prepareNodes(federation.getNodeCount());
         try (TemporaryCluster temporary = new TemporaryCluster(federation)) {
             boolean failed = true;
             try {

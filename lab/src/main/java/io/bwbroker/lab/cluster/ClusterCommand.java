@@ -7,10 +7,10 @@ import io.bwbroker.cli.support.nodes.Federation;
 import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.MachineResources;
+import io.bwbroker.cli.support.nodes.NodeImage;
 import io.bwbroker.cli.support.nodes.NodeJvm;
 import io.bwbroker.cli.support.nodes.Placement;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,12 +30,10 @@ import picocli.CommandLine.Option;
             ClusterCommand.Up.class,
             StatusCommand.class,
             ClusterCommand.Down.class,
-            ClusterCommand.Train.class
+            ClusterCommand.Train.class,
+            ClusterCommand.Compile.class
         })
 public final class ClusterCommand {
-    /** Fewer nodes start sooner without a cache than the training takes. */
-    private static final int MIN_NODE_COUNT_FOR_TRAINING = 40;
-
     private ClusterCommand() {}
 
     abstract static class DirectoryCommand implements Callable<Integer> {
@@ -107,7 +105,7 @@ public final class ClusterCommand {
             int nodeCount = clusterDirectory.readManifest().domains().stream()
                     .mapToInt(domain -> domain.nodes().size())
                     .sum();
-            createAotCacheIfWorthwhile(nodeCount);
+            NodePreparation.prepareNodes(nodeCount);
             try (LocalCluster cluster = LocalCluster.open(directory)) {
                 Duration timeout = timeoutS == null
                         ? LocalCluster.StartOptions.computeDefaultTimeout(nodeCount)
@@ -170,17 +168,21 @@ public final class ClusterCommand {
         }
     }
 
-    /** A failure costs only start-up time, so it is a warning. */
-    private static void createAotCacheIfWorthwhile(int nodeCount) throws InterruptedException {
-        Installation installation = Installation.locateCurrent();
-        if (nodeCount < MIN_NODE_COUNT_FOR_TRAINING || Files.exists(installation.getAotCacheFile())) {
-            return;
-        }
-        System.err.println("Creating the nodes' AOT cache, once for this installation.");
-        try {
-            AotTraining.createCache(installation);
-        } catch (IOException | RuntimeException failure) {
-            System.err.println("warning: the nodes start without an AOT cache: " + failure);
+    @Command(name = "compile", description = "Creates the native image with which a large federation needs less CPU.")
+    static final class Compile implements Callable<Integer> {
+        @Option(names = "--if-quick", description = "Does nothing on fewer than 16 cores, and only warns of a failure.")
+        private boolean isOptional;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            Installation installation = Installation.locateCurrent();
+            if (isOptional) {
+                NodePreparation.provideImage(installation);
+            } else {
+                new ImageCompiler(installation).compileImage();
+                System.out.println(NodeImage.getExecutable(installation));
+            }
+            return 0;
         }
     }
 

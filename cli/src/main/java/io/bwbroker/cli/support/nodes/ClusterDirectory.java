@@ -71,6 +71,7 @@ public record ClusterDirectory(Path path) {
                 config.dataDir().toString(),
                 config.pidFile().toString(),
                 domain.getLogFile(nodeId).toString(),
-                jvm.createCommand(domain.getConfigFile(nodeId)));
+                jvm.createCommand(domain.getConfigFile(nodeId)),
+                jvm.createImageCommand(domain.getConfigFile(nodeId)));
     }
 }

@@ -38,8 +38,18 @@ public record Installation(Path home) {
         return home.resolve("cache");
     }
 
-    /** The file may not exist. Its name depends on the JDK and on every jar, so a stale cache is never selected. */
+    /** The file may not exist. */
     public Path getAotCacheFile() {
+        return getCacheDirectory().resolve("node-" + computeFingerprint() + ".aot");
+    }
+
+    /** The directory may not exist. */
+    public Path getImageDirectory() {
+        return getCacheDirectory().resolve("image-" + computeFingerprint());
+    }
+
+    /** Depends on the JDK and on every jar, so that a stale cache or image is never selected. */
+    private String computeFingerprint() {
         Hasher hasher = Hashing.sha256().newHasher();
         hasher.putString(getJavaExecutable() + " " + Runtime.version(), StandardCharsets.UTF_8);
         File[] jars = Objects.requireNonNullElse(
@@ -49,6 +59,6 @@ public record Installation(Path home) {
                 .forEach(jar -> hasher.putString(jar.getPath(), StandardCharsets.UTF_8)
                         .putLong(jar.length())
                         .putLong(jar.lastModified()));
-        return getCacheDirectory().resolve("node-" + hasher.hash().toString().substring(0, 16) + ".aot");
+        return hasher.hash().toString().substring(0, 16);
     }
 }

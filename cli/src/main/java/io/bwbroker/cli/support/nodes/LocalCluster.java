@@ -56,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
         this.directory = directory;
         List<Domain> domains = new ArrayList<>();
         List<Domain> storedDomains = directory.readManifest().domains();
-        NodeJvm pacedJvm = jvm.withPacing(storedDomains.stream()
+        NodeJvm pacedJvm = jvm.withHosts(storedDomains.stream()
                 .flatMap(domain -> domain.nodes().stream())
                 .map(Node::host)
                 .toList());

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -52,8 +53,9 @@ public final class NodeProcesses {
             // Only Linux has chrt.
             script.write("chrt --batch --pid 0 $$ >/dev/null 2>&1\n");
             for (ClusterManifest.Node node : nodes) {
-                String command =
-                        node.command().stream().map(NodeProcesses::quoteWord).collect(Collectors.joining(" "));
+                String command = Objects.requireNonNullElse(node.imageCommand(), node.command()).stream()
+                        .map(NodeProcesses::quoteWord)
+                        .collect(Collectors.joining(" "));
                 script.write("cd " + quoteWord(new File(node.logFile()).getParent()) + "; " + command + " </dev/null >>"
                         + quoteWord(node.logFile()) + " 2>&1 & echo $!\n");
             }
@@ -94,9 +96,11 @@ public final class NodeProcesses {
         ProcessHandle.Info info = process.info();
         List<String> arguments = List.of(info.arguments().orElse(new String[0]));
         int size = arguments.size();
-        boolean isNode = (size >= 2 && arguments.get(size - 2).matches("io\\.bwbroker\\..*NodeMain"))
+        String executable = info.command().orElse("");
+        boolean isNodeClass = (size >= 2 && arguments.get(size - 2).matches("io\\.bwbroker\\..*NodeMain"))
                 || Collections.indexOfSubList(arguments, List.of("io.bwbroker.cli.Main", "node")) >= 0;
-        if (!isNode || !info.command().orElse("").contains("/bin/java")) {
+        boolean isImage = size >= 1 && executable.contains("/" + NodeImage.FILE_NAME);
+        if (!isImage && !(isNodeClass && executable.contains("/bin/java"))) {
             return Optional.empty();
         }
         try {
