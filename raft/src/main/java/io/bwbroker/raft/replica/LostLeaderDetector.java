@@ -1,11 +1,16 @@
 package io.bwbroker.raft.replica;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Ends a follower's wait for a leader whose machine is lost or cut off. The fetch timeout must outlast the stalls of a
  * busy process, but the kernel of such a process still acknowledges data. So a follower that misses a heartbeat sends a
  * probe, and starts an election if no TCP acknowledgement follows. See journal/failover-times.md.
  */
 final class LostLeaderDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LostLeaderDetector.class);
+
     private final NetworkProbe probe;
     private final ReplicaClock clock;
     private final RaftEngine engine;
@@ -56,6 +61,7 @@ final class LostLeaderDetector {
         }
         ackDeadlineMs = Long.MAX_VALUE;
         if (probe.isAckOverdue(leaderIndex, clock.getElapsedMs() - probeElapsedMs)) {
+            LOGGER.info("The machine of the leader, member {}, acknowledges nothing", leaderIndex);
             engine.setFetchTimeout(0);
         }
         return ReplicaClock.NO_DEADLINE_MS;
