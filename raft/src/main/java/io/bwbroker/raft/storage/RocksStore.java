@@ -26,7 +26,7 @@ public final class RocksStore implements ReplicaStore {
      * A batch ends when either its appended rows or its other changes reach this size. Every batch writes the witnesses and
      * the holds in flight, so their size must not shorten it (journal/cpu-per-setup.md).
      */
-    private static final long BATCH_BYTES = 896 << 10;
+    private static final long BATCH_BYTES = 448 << 10;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
 
