@@ -33,7 +33,7 @@ failover, and a later domain is down. The retry then books the rest.
 | Finding | Seen in | Change |
 | --- | --- | --- |
 | A credit was off by one micro. I suspected rounding. The domain had lost a termination, and a replacement's commit credited the reservation anew before the scan returned it. The difference can be the whole refund. | Seeds 2872 and 7946 | A replacement waits for the first scans of the old reservation's borders. |
-| An outage in the backup made every reservation on its link a conflict. | `RestoreTest`, and the recoveries that never ended | Adoption ignores outages. |
+| An outage in the backup made every reservation on its link a conflict. | `RestoreTest` | Adoption ignores outages. |
 | A replacement that did not fit yet released the old segment but not its reservation. A `DELETE` then stopped the leader. | Seed 3237 | The reservation is marked as replaced at once. |
 | Only the last undecided change of a reservation was listed. A backup that was being extended also counted as being replaced. | Seed 14953 of the random simulation, and reading | All are listed, and a replacement is looked up as such. |
 | 4 of 9,000 seeds failed in the checker: it read the domains one second apart, while the repeated notice of an outage caused a reroute. | Seeds 2812, 3383, 8669, 8989 | The run waits for that notice. A restored origin still learns of an outage up to 60 s late. |

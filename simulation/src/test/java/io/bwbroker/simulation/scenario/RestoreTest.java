@@ -270,6 +270,25 @@ class RestoreTest {
         scenario.finish();
     }
 
+    /** The origin does not know the reservation yet, and must not answer the notice as for one that it never had. */
+    @Test
+    void releasesReservationThatIsTerminatedWhileItConflicts() {
+        limitAccessLink(8_000);
+        scenario.reserve("old", 8_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.await(scenario.checker.release("d0", "old"));
+        scenario.reserve("new", 8_000);
+        startWithConflict(backup);
+
+        scenario.await(scenario.checker.<Termination>callLeader(
+                "d2", (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/new", "unpaid", callback)));
+        scenario.await(scenario.checker.release("d0", "old"));
+
+        scenario.startAndResume("d0");
+        scenario.finish();
+    }
+
     private void limitAccessLink(long capacityMbps) {
         scenario.changeConfig(
                 "d0",
