@@ -50,7 +50,7 @@ public final class CustomerHandler {
         Identifiers.checkRequestId("request_id", requestId);
         ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
-        call.onTimeout(() -> answerPending(key, call));
+        call.onTimeout(() -> call.runHandler(() -> answerPendingSetup(key, normalized, call)));
         if (RequestSyntax.findReferencedId(normalized) == null
                 && reader.isResident(key)
                 && !coordinator.mayBeReleased(key)) {
@@ -199,6 +199,15 @@ public final class CustomerHandler {
                 awaitOutcome(key, call);
             }
         });
+    }
+
+    /** Another call may have taken the request ID while this one was waiting. */
+    private void answerPendingSetup(ByteString key, ReservationRequest request, PendingCall<Reservation> call) {
+        Reservation reservation = state.findOpenReservation(key);
+        if (reservation != null) {
+            RequestSyntax.checkRepetition(reservation, request);
+            answerPending(key, call);
+        }
     }
 
     /** Rule 7: the request is committed before the client sees it as pending. */

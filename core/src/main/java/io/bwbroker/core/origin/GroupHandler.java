@@ -47,7 +47,7 @@ public record GroupHandler(
                 .setGroupId(groupId)
                 .addAllRequestIds(requests.keySet())
                 .build();
-        call.onTimeout(() -> answerPending(group, call));
+        call.onTimeout(() -> call.runHandler(() -> answerPending(group, normalized, call)));
         loadAndStart(group, normalized, call);
     }
 
@@ -83,6 +83,19 @@ public record GroupHandler(
     }
 
     private void startOrJoin(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+        if (isRepetition(group, requests)) {
+            answerAfter(group, this::findPendingOperation, call);
+        } else {
+            startMissingMembers(group, requests, call);
+        }
+    }
+
+    /**
+     * Returns whether every member is stored.
+     *
+     * @throws InvalidInputException if the group's ID or that of a member was used with other parameters
+     */
+    private boolean isRepetition(Group group, Map<String, ReservationRequest> requests) {
         Group stored = log.findGroup(createKey(group));
         List<Reservation> existing = listMembers(group);
         for (Reservation member : existing) {
@@ -100,11 +113,7 @@ public record GroupHandler(
                     "group_id",
                     group.getGroupId() + " was used with other reservations");
         }
-        if (existing.size() == requests.size()) {
-            answerAfter(group, this::findPendingOperation, call);
-        } else {
-            startMissingMembers(group, requests, call);
-        }
+        return existing.size() == requests.size();
     }
 
     /** An empty request ID in {@code stored} matches any. */
@@ -200,8 +209,8 @@ public record GroupHandler(
                 .build()));
     }
 
-    private void answerPending(Group group, PendingCall<GroupStatus> call) {
-        if (listMembers(group).size() == group.getRequestIdsCount()) {
+    private void answerPending(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+        if (isRepetition(group, requests)) {
             answerAfter(group, customers::findUncertainCompletion, call);
         }
     }

@@ -23,11 +23,6 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         this(domainId, new OfferSigner(header), new ReceiptSealer(header));
     }
 
-    static boolean crossesBorder(Hold hold, String neighbourId) {
-        return hold.getUpstreamDomain().equals(neighbourId)
-                || hold.getDownstreamDomain().equals(neighbourId);
-    }
-
     /** The result holds, in the clear, only what the signals of the attempt have carried across that border. */
     BorderRecord createRecord(Segment segment, String neighbourId) {
         Hold hold = segment.getHold();

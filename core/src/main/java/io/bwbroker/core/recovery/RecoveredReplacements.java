@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.DomainState;
@@ -61,7 +62,7 @@ final class RecoveredReplacements {
                         : log.findSegment(context.getReplacedAttempt());
         return old != null
                 && !old.hasReleasedAtS()
-                && unscannedNeighbours.stream().anyMatch(id -> BorderRecords.crossesBorder(old.getHold(), id));
+                && unscannedNeighbours.stream().anyMatch(id -> Borders.crossesBorder(old.getHold(), id));
     }
 
     /** Returns {@code hold} with what it replaces, if {@code record} proves that. */

@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
@@ -64,7 +65,7 @@ final class ScanResponder {
         @Override
         public boolean test(Segment segment) {
             rowCount++;
-            if (BorderRecords.crossesBorder(segment.getHold(), neighbourId)) {
+            if (Borders.crossesBorder(segment.getHold(), neighbourId)) {
                 BorderRecord record = records.createRecord(segment, neighbourId);
                 page.addRecords(record);
                 byteCount += record.getSerializedSize();
@@ -139,7 +140,7 @@ final class ScanResponder {
         long nextSeq = state.getNextDecisionSeq();
         long oldestSeq = nextSeq;
         for (Hold hold : state.getHolds().getHolds()) {
-            if (BorderRecords.crossesBorder(hold, neighbourId)) {
+            if (Borders.crossesBorder(hold, neighbourId)) {
                 oldestSeq = Math.min(oldestSeq, hold.getDecision().getSeq());
             }
         }

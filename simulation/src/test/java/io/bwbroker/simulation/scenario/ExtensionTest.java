@@ -3,13 +3,17 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.Envelope;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +65,31 @@ class ExtensionTest {
         scenario.finishAndExpect("a", Phase.CONFIRMED);
 
         assertThat(second.getValue().getStartS()).isEqualTo(endS + 1_800);
+    }
+
+    /** Other calls take their IDs while they wait, and are pending at their timeout. */
+    @Test
+    void waitingExtensionsAreNotAnsweredWithOtherRequests() {
+        scenario.dropSignals(envelope -> envelope.signal().getType() == Signal.Type.COMMITTED
+                || (envelope.signal().getType() == Signal.Type.HELD
+                        && Envelope.parseAttempt(envelope.signal().getAttempt())
+                                .getRequestId()
+                                .equals("a")));
+        extend("a", "feed");
+        scenario.crashLeader("d0");
+        ClientCall<Reservation> single = extend("b", "feed");
+        ClientCall<GroupStatus> group = scenario.client.reserveGroup(
+                scenario.getLeader("d0"),
+                "g",
+                Map.of("c", createExtension("feed").build()));
+        scenario.reserve("b", 1_000);
+        scenario.client.reserveGroup(
+                scenario.getLeader("d0"), "g", Map.of("c", Scenario.createRequest("d0", "d2", 1_000)));
+        scenario.runForMs(6_000);
+
+        assertThat(List.of(RestoreTest.getFailureKind(single), RestoreTest.getFailureKind(group)))
+                .containsOnly(Reply.Kind.PARAMETER_MISMATCH);
+        scenario.finishAndExpect("a", Phase.CONFIRMED);
     }
 
     @Test

@@ -282,7 +282,8 @@ class RestoreTest {
         startWithConflict(backup);
 
         scenario.await(scenario.checker.<Termination>callLeader(
-                "d2", (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/new", "unpaid", callback)));
+                "d2",
+                (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/new", "unpaid", callback)));
         scenario.await(scenario.checker.release("d0", "old"));
 
         scenario.startAndResume("d0");
