@@ -16,9 +16,9 @@ class RerouteWindowTest {
     }
 
     @Test
-    void shrinksBeforeSetupsReachTheirTarget() {
+    void shrinksAboveTheTargetOfSetups() {
         runRound(25, 0);
-        assertThat(runRound(SETUP_TARGET_MS - 5, 0)).isLessThan(16);
+        assertThat(runRound(SETUP_TARGET_MS * 3 / 2, 0)).isEqualTo(8);
     }
 
     @Test
