@@ -69,6 +69,41 @@ class ClientTest {
     }
 
     @Test
+    void followsEventsAcrossAFailoverAndAJumpOfTheSeq() throws IOException {
+        String page = "{\"events\": [{\"seq\": %1$s, \"type\": \"impaired\", \"request_id\": \"r1\"}], \"next\": %1$s}";
+        MockNode failing = startNode(createResponse(200, page.formatted(8)), createResponse(503, ""));
+        MockNode restored = startNode(
+                createResponse(200, "{\"events\": [], \"next\": 8}"), createResponse(200, page.formatted(1L << 50)));
+        List<Long> seqs = new ArrayList<>();
+
+        createClient(failing, restored)
+                .getEvents()
+                .follow(
+                        7,
+                        received -> {
+                            seqs.add(received.events().getFirst().seq());
+                            if (seqs.size() == 2) {
+                                Thread.currentThread().interrupt();
+                            }
+                        },
+                        _ -> {});
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(seqs).containsExactly(8L, 1L << 50);
+        assertThat(restored.getCalls()).allMatch(call -> call.startsWith("GET /v1/events?after=8&"));
+    }
+
+    @Test
+    void repeatsAWriteOffUntilItHasFinished() throws IOException {
+        MockNode node = startNode(createResponse(503, ""), createResponse(200, "{\"allocation_count\": 80000}"));
+
+        try (OperatorClient operator = new OperatorClient(createEndpoint(node), "token")) {
+            assertThat(operator.writeOffNeighbour("d2", "insolvent").allocationCount())
+                    .isEqualTo(80_000);
+        }
+    }
+
+    @Test
     void skipsDisconnectingAndSilentNodes() throws IOException {
         MockNode disconnecting = startNode(exchange -> exchange.close());
         MockNode silent = startNode(SILENCE);
