@@ -103,7 +103,10 @@ class UpstreamWriteOffTest(LeavingTestCase):
         start_processes(self.cluster.list_nodes("a"))
         wait_until("the feed ends", lambda: self.assert_call(200, "GET", feed["request_id"])["state"] == "released")
         if is_decided:
-            self.assertIn(self.origin.call_once("PUT", request_id, body).status, (202, 503))
+            wait_until("a frees the request", lambda: not self.origin.read_listing("allocations"))
+            listed = {item["request_id"]: item["outcome"] for item in self.origin.read_pages("limit=10")[0]}
+            self.assertEqual(listed[request_id], "pending")
+            self.assertEqual(self.origin.call_once("PUT", request_id, body).status, 202)
             self.assertRegex(self.run_command("reconcile", expected_code=1), request_id + " +missing charge")
         else:
             self.assert_call(409, "PUT", request_id, body)

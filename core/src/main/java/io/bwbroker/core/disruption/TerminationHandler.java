@@ -103,7 +103,8 @@ public final class TerminationHandler {
                                 "this domain has no current or future allocation of " + reservationId));
                         return;
                     }
-                    if (termination == null) {
+                    // The stored one may be the write-off of an earlier attempt's hold.
+                    if (termination == null || !(attempts.isEmpty() || attempts.contains(termination.getAttempt()))) {
                         termination = startTermination(
                                 actor,
                                 attempts.getFirst(),
@@ -125,7 +126,13 @@ public final class TerminationHandler {
         }
         Disruption disruption =
                 createDisruption(reason).setWrittenOffDomain(neighbourId).build();
+        List<ByteString> heldAttempts = state.getHolds().getHolds().stream()
+                .filter(hold -> hold.getUpstreamDomain().equals(neighbourId))
+                .map(Hold::getAttempt)
+                .toList();
         int holdCount = participant.writeOffHolds(neighbourId);
+        // An origin that has decided on such a hold would otherwise repeat its COMMIT for good.
+        heldAttempts.forEach(attempt -> startTermination(actor, attempt, disruption));
         environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
         listBorderAttempts(neighbourId, attempts -> {
             batches.addTasks(attempts, attempt -> startTermination(actor, attempt, disruption));
@@ -199,7 +206,7 @@ public final class TerminationHandler {
     private void releaseSegment(Termination termination, int sendCount) {
         LocalAttempt local = parseAttempt(termination.getAttempt());
         Segment segment = log.findSegment(local);
-        if (segment != null && segment.hasReleasedAtS() && !segment.getCreditPending()) {
+        if (segment != null && (!segment.hasHold() || (segment.hasReleasedAtS() && !segment.getCreditPending()))) {
             return;
         }
         participant.terminate(local, termination.getDisruption());

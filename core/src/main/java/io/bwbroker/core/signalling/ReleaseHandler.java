@@ -5,8 +5,10 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -18,6 +20,8 @@ import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +47,11 @@ record ReleaseHandler(
             List<Disruption> disruptions,
             LogRecord.Builder record) {
         Segment segment = log.findSegment(local.key());
-        if (segment == null || !segment.hasHold()) {
+        if (segment == null) {
+            return;
+        }
+        if (!segment.hasHold()) {
+            answerIfWrittenOff(local);
             return;
         }
         if (!segment.hasReleasedAtS()) {
@@ -58,6 +66,21 @@ record ReleaseHandler(
             segment = storeLateReceipts(segment, receipts);
         }
         continueRelease(local, segment, disruptions);
+    }
+
+    /** No domain from here on has charged for a hold that was written off, so the upstream domains credit their prices in full. */
+    private void answerIfWrittenOff(LocalAttempt local) {
+        Termination termination = log.find(
+                Table.TERMINATION.createKey(ByteString.copyFromUtf8(local.getReservationId())), Termination.parser());
+        if (termination != null
+                && termination.getAttempt().equals(local.key())
+                && Disruptions.isWriteOff(termination.getDisruption(), local.getDomain(), local.getUpstreamDomain())) {
+            Signal released = createSignal(Signal.Type.RELEASED, local)
+                    .addAllExtraCreditsMicros(Collections.nCopies(
+                            local.attempt().getDomainsCount() - local.index(), Limits.MAX_PRICE_MICROS))
+                    .build();
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
+        }
     }
 
     /** Releases in this domain, which is not the origin, and downstream. */

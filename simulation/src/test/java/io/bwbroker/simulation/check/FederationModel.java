@@ -138,7 +138,11 @@ public final class FederationModel implements Observer {
             case HELD, REFUSED ->
                 sender.hasEverHeld(key) || (signal.getType() == Signal.Type.REFUSED && segment != null);
             case COMMITTED -> sender.hasCommitted(key);
-            case RELEASED -> segment != null && segment.hasReleasedAtS() && !segment.getCreditPending();
+            case RELEASED ->
+                segment != null
+                        && (segment.hasHold()
+                                ? segment.hasReleasedAtS() && !segment.getCreditPending()
+                                : writtenOffIds.contains(envelope.to()));
             case ABORT ->
                 !isHonest(attempt)
                         || (origin.findHold(key) == null

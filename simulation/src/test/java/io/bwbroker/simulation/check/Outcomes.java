@@ -18,12 +18,15 @@ public final class Outcomes {
         return !isPending(reservation) && reservation.getPhase() != Phase.REFUSED;
     }
 
-    /** Requires that the phase only advances, and that nothing which was decided changes. */
+    /** Requires that the phase only advances, and that nothing which was decided changes. A write-off may abandon a commit. */
     static void checkSuccessor(Reservation earlier, Reservation later) {
         boolean valid = earlier.getRequest().equals(later.getRequest())
                 && (earlier.getPhase() == Phase.UNDECIDED
                         || (later.getPhaseValue() >= earlier.getPhaseValue()
                                 && (later.getPhase() == Phase.REFUSED) == (earlier.getPhase() == Phase.REFUSED)
+                                && (earlier.getNeverConfirmed() == later.getNeverConfirmed()
+                                        || (earlier.getPhase() == Phase.COMMITTING
+                                                && later.getPhase() == Phase.RELEASING))
                                 && extractOutcome(earlier).equals(extractOutcome(later))));
         verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
     }
@@ -32,6 +35,7 @@ public final class Outcomes {
     private static Reservation extractOutcome(Reservation reservation) {
         Reservation.Builder outcome = reservation.toBuilder()
                 .clearPhase()
+                .clearNeverConfirmed()
                 .clearReleasedAtS()
                 .clearReplacedBy()
                 .clearExtensions()

@@ -234,7 +234,11 @@ class DisruptionTest {
         scenario.dropTypes();
         scenario.federation.heal();
         scenario.runForMs(10_000);
-        assertThat(get("old").getPhase()).isEqualTo(Phase.COMMITTING);
+        assertThat(get("old"))
+                .returns(Phase.RELEASED, Reservation::getPhase)
+                .returns(true, Reservation::getNeverConfirmed);
+        assertThat(sumCredits("old")).isEqualTo(get("old").getTotalMicros());
+        assertThat(listEventTypes()).containsExactly(Event.Type.TERMINATED);
         assertThat(scenario.getModel("d1").listCharges("d0/jelvane/old")).isEmpty();
     }
 
