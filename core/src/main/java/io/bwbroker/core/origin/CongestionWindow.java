@@ -62,19 +62,19 @@ final class CongestionWindow {
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
         targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + TARGET_DELAY_MS;
-        resize(1 - (double) roundTripMs / targetMs, activeCount);
+        changeSize(1 - (double) roundTripMs / targetMs, activeCount);
     }
 
     /** Records that a domain has answered {@code OVERLOADED}. */
     void recordOverload(int activeCount) {
-        resize(-1, activeCount);
+        changeSize(-1, activeCount);
     }
 
-    void grow() {
-        resize(1, 0);
+    void growSize() {
+        changeSize(1, 0);
     }
 
-    private void resize(double change, int activeCount) {
+    private void changeSize(double change, int activeCount) {
         // Shrinking the unused part of the window would have no effect.
         size = Math.clamp((change < 0 ? Math.min(size, activeCount) : size) + change, 1, maxSize);
     }

@@ -262,6 +262,7 @@ public final class Coordinator implements OriginListener {
 
     /** {@code byOrigin} adds the origin's own decision record. */
     PendingEntry appendRefusal(Reservation refused, boolean byOrigin) {
+        flowControl.countRefusal(refused.getCustomer());
         LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
         if (byOrigin) {
             String reservationId =

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
@@ -23,6 +24,7 @@ final class FlowControl {
     private final BrokerOptions options;
     private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
     private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
+    private final RefusalBudget refusalBudget = new RefusalBudget();
     private int activeCount;
 
     FlowControl(DomainState state, Scheduler scheduler, BrokerEnvironment environment, BrokerOptions options) {
@@ -39,9 +41,18 @@ final class FlowControl {
     RequestQueue.@Nullable Permit admitSetups(
             PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
         RequestQueue.Permit permit = call.takePermit();
-        return permit != null
-                ? permit
-                : getSetupQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
+        if (permit != null) {
+            return permit;
+        }
+        if (refusalBudget.isExhausted(reservation.getCustomer(), scheduler.getMonotonicMs())) {
+            call.fail(Reply.Kind.OVERLOADED, "too many requests of this customer were refused; nothing was recorded");
+            return null;
+        }
+        return getSetupQueue(findDestination(reservation)).admitRequest(call, reservation.getCustomer(), weight, retry);
+    }
+
+    void countRefusal(String customer) {
+        refusalBudget.countRefusal(customer, scheduler.getMonotonicMs());
     }
 
     /** As {@link #admitSetups}, but the permit is released when {@code call} is answered. */
@@ -49,7 +60,8 @@ final class FlowControl {
             PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
         RequestQueue.Permit permit = call.takePermit();
         if (permit == null) {
-            permit = getQuoteQueue(findDestination(reservation)).admit(call, reservation.getCustomer(), weight, retry);
+            permit = getQuoteQueue(findDestination(reservation))
+                    .admitRequest(call, reservation.getCustomer(), weight, retry);
         }
         if (permit != null) {
             call.attachPermit(permit);

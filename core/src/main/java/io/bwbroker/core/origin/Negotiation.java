@@ -127,7 +127,7 @@ abstract class Negotiation extends Operation {
         if (reservation.getRequest().hasReplaces()) {
             replacedSegment = coordinator.getResolver().findReplacedSegment(reservation);
             if (replacedSegment == null) {
-                refuse(
+                refuseRequest(
                         createRefusal(
                                         Refusal.Reason.POLICY,
                                         "the reservation "
@@ -142,7 +142,7 @@ abstract class Negotiation extends Operation {
         }
         RouteSearch.Selection selection = selectRoute();
         if (selection instanceof RouteSearch.Exhausted) {
-            refuse(
+            refuseRequest(
                     createRefusal(
                             Refusal.Reason.NO_ROUTE,
                             "no route leads to " + reservation.getDestination() + describeConstraint()),
@@ -167,11 +167,11 @@ abstract class Negotiation extends Operation {
             // Only a quote loses its permit early: its call has been answered.
             cancel();
         } else if (hasExpired(nowMs)) {
-            refuse(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
+            refuseRequest(unreachable != null ? unreachable : createTimeoutRefusal(deadline.getAgeMs(nowMs)), true);
         } else if (pendingPrimary != null && ageMs >= Limits.DEADLINE_MS / 2) {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
-            reroute();
+            tryNextRoute();
         } else if (quote == null) {
             resendIfSilent(nowMs);
         } else {
@@ -252,7 +252,7 @@ abstract class Negotiation extends Operation {
             setTimer(getUnreachableRetryMs(), () -> tryRoute(true));
         } else {
             search.addUnreachableBorder(route, refusal.getDomain());
-            reroute();
+            tryNextRoute();
         }
     }
 
@@ -374,7 +374,7 @@ abstract class Negotiation extends Operation {
         if (selection instanceof RouteSearch.Exhausted || (timeout && selection instanceof RouteSearch.Incomplete)) {
             lastRoute = true;
             if (recorded) {
-                refuse(refusal, refusal.getReason() == Refusal.Reason.PRICE);
+                refuseRequest(refusal, refusal.getReason() == Refusal.Reason.PRICE);
             } else if (quote != null) {
                 // The domains must have recorded the decisions that the client sees.
                 abandonRoute();
@@ -406,7 +406,7 @@ abstract class Negotiation extends Operation {
         return Math.clamp(permit.getActiveCount(), MIN_UNREACHABLE_RETRY_MS, Limits.DEADLINE_MS / 4);
     }
 
-    private void reroute() {
+    private void tryNextRoute() {
         abandonRoute();
         followSelection(selectRoute(), false);
     }
@@ -433,7 +433,7 @@ abstract class Negotiation extends Operation {
                 }
             }
             case RouteSearch.Incomplete(String cause) ->
-                refuse(
+                refuseRequest(
                         createRefusal(
                                 Refusal.Reason.TIMEOUT,
                                 "the route search ended after " + search.getRefusalCount()
@@ -465,7 +465,7 @@ abstract class Negotiation extends Operation {
         }
     }
 
-    private void refuse(Refusal refusal, boolean byOrigin) {
+    private void refuseRequest(Refusal refusal, boolean byOrigin) {
         abandonRoute();
         Reservation.Builder refused =
                 createOutcome().setPhase(Reservation.Phase.REFUSED).setRefusal(refusal);

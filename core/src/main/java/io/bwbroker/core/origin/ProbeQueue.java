@@ -26,7 +26,7 @@ final class ProbeQueue {
     /** Calls {@link Setup#openProbe}, now or when it is the turn of {@code setup}. */
     void add(Setup setup) {
         waiters.add(setup);
-        drain();
+        startWaitingProbes();
     }
 
     void remove(Setup setup) {
@@ -41,14 +41,14 @@ final class ProbeQueue {
 
     /** Refusals end the race, and their times say nothing about the whole route. */
     void recordRefusal() {
-        window.grow();
+        window.growSize();
         recordProgress();
     }
 
     void closeProbe() {
         openCount--;
         if (!waiters.isEmpty()) {
-            scheduler.enqueue(this::drain);
+            scheduler.enqueue(this::startWaitingProbes);
         }
     }
 
@@ -57,7 +57,7 @@ final class ProbeQueue {
         waiters.forEach(waiter -> waiter.deadline.recordProgress());
     }
 
-    private void drain() {
+    private void startWaitingProbes() {
         while (!waiters.isEmpty() && openCount < window.getSize()) {
             openCount++;
             waiters.removeFirst().openProbe();

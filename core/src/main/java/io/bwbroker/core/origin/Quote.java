@@ -63,7 +63,7 @@ final class Quote extends Negotiation {
                                     .mapToLong(Offer::getReplacementCreditMicros)
                                     .sum());
         }
-        finish(quote.build());
+        finishQuote(quote.build());
     }
 
     /** A quote cannot stay pending, so it must end before its call does. */
@@ -79,10 +79,10 @@ final class Quote extends Negotiation {
 
     @Override
     void finishRefused(Reservation refused, boolean byOrigin) {
-        finish(refused);
+        finishQuote(refused);
     }
 
-    private void finish(Reservation result) {
+    private void finishQuote(Reservation result) {
         coordinator.removeOperation(this);
         coordinator.getLog().getOpenEntry().runWhenDurable(() -> notifyListeners(result));
     }

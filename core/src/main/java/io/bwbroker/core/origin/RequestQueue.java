@@ -21,6 +21,8 @@ final class RequestQueue {
     private static final int MAX_WAITING_COUNT = 8192;
     /** Leaves the last request that starts the time to finish before its call would be answered as pending. */
     private static final long MAX_WAIT_MS = 4500;
+    /** The length of a queue that is shedding, in windows. */
+    private static final int FLOOD_WINDOW_COUNT = 4;
     /** With this many active requests and no signal for a target round trip, the path has stalled. */
     private static final int MIN_STALLED_COUNT = 4;
     /** After this time without a request, the size of the window is out of date. */
@@ -108,6 +110,7 @@ final class RequestQueue {
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
         private int ownActiveCount;
         private int waitingCount;
+        private long floodEndMs = Long.MIN_VALUE;
 
         private boolean isEmpty() {
             return ownActiveCount + waitingCount == 0;
@@ -151,13 +154,13 @@ final class RequestQueue {
 
     /** Returns a permit, or null after it has queued or shed {@code call}. */
     @Nullable
-    Permit admit(PendingCall<?> call, String customer, int weight, Runnable retry) {
+    Permit admitRequest(PendingCall<?> call, String customer, int weight, Runnable retry) {
         Share share = getShare(customer);
         if (share.waiters.isEmpty() && canStart(share)) {
             return createPermit(share, weight);
         }
-        if (share.waitingCount + weight > MAX_WAITING_COUNT) {
-            call.fail(Reply.Kind.OVERLOADED, OVERLOAD_DETAIL);
+        if (share.waitingCount + weight > MAX_WAITING_COUNT || isFloodQueueFull(share)) {
+            shedCall(share, call);
         } else if (call.isOpen()) {
             Waiter waiter = new Waiter(share, call, weight, retry);
             share.waiters.add(waiter);
@@ -194,6 +197,17 @@ final class RequestQueue {
         return share;
     }
 
+    /** A long queue absorbs a burst. Once it has overflowed it only costs memory and time, so it stays short while it sheds. */
+    private boolean isFloodQueueFull(Share share) {
+        return scheduler.getMonotonicMs() < share.floodEndMs
+                && share.waitingCount >= FLOOD_WINDOW_COUNT * window.getSize();
+    }
+
+    private void shedCall(Share share, PendingCall<?> call) {
+        share.floodEndMs = scheduler.getMonotonicMs() + IDLE_TIMEOUT_MS;
+        call.fail(Reply.Kind.OVERLOADED, OVERLOAD_DETAIL);
+    }
+
     private boolean canStart(Share share) {
         if (share.ownActiveCount == 0 || (control.isBelowMinConcurrency() && activeCount < maxWindowSize)) {
             return true;
@@ -209,18 +223,18 @@ final class RequestQueue {
     private void scheduleDrain() {
         if (!drainScheduled && !waitingShares.isEmpty()) {
             drainScheduled = true;
-            scheduler.enqueue(this::drain);
+            scheduler.enqueue(this::startWaitingRequests);
         }
     }
 
-    private void drain() {
+    private void startWaitingRequests() {
         drainScheduled = false;
         for (Share share = findNextShare(); share != null && canStart(share); share = findNextShare()) {
             waitingShares.addLast(share);
             Waiter waiter = share.waiters.getFirst();
             PendingCall<?> call = waiter.call;
             if (call.getAgeMs() >= MAX_WAIT_MS) {
-                call.fail(Reply.Kind.OVERLOADED, OVERLOAD_DETAIL);
+                shedCall(share, call);
             } else {
                 call.attachPermit(createPermit(share, waiter.weight));
                 call.runHandler(waiter.retry);

@@ -46,6 +46,23 @@ class FlowControlTest {
     }
 
     @Test
+    void floodLeavesNoLongQueue() {
+        OverloadModel model = new OverloadModel(1);
+        model.hub.setupsPerS = 1000;
+        Client flood = model.createClient("jelvane", "z");
+        flood.retries = false;
+        Client later = model.createClient("jelvane", "z");
+
+        model.runFor(12_000, () -> flood.reserve(3));
+        model.runFor(1000);
+        later.reserve(1);
+        model.runFor(10);
+
+        assertThat(flood.confirmedCount).isGreaterThan(12_000 * 9 / 10);
+        assertThat(later.confirmedCount).isOne();
+    }
+
+    @Test
     void slowFirstAnswersDoNotLeaveStandingQueue() {
         OverloadModel model = new OverloadModel(1);
         Client flood = model.createClient("jelvane", "z");
@@ -217,6 +234,25 @@ class FlowControlTest {
         assertThat(replies)
                 .extracting(reply -> ((Reply.Failure<Reservation>) reply).kind())
                 .containsExactly(Reply.Kind.OVERLOADED, Reply.Kind.NOT_FOUND);
+    }
+
+    @Test
+    void refusalsOfOneCustomerAreLimitedTo100PerSecondAfterBurst() {
+        OverloadModel model = new OverloadModel(1);
+        Client refused = model.createClient("jelvane", "z");
+        refused.mbps = 2_000_000;
+        Client secondCustomer = model.createClient("second", "z");
+
+        model.runFor(1000, () -> refused.reserve(100));
+        assertThat(refused.shedCount).isZero();
+        model.runFor(3000, () -> {
+            refused.reserve(1);
+            secondCustomer.reserve(1);
+        });
+
+        assertThat(refused.refusedCount).isBetween(100_390, 100_410);
+        assertThat(refused.shedCount).isPositive();
+        assertThat(secondCustomer.shedCount).isZero();
     }
 
     @Test

@@ -62,6 +62,8 @@ final class OverloadModel {
     final class Client {
         private final String customer;
         private final String destinationDomain;
+        long mbps = 1;
+        boolean retries = true;
         int sentCount;
         int confirmedCount;
         int refusedCount;
@@ -80,7 +82,9 @@ final class OverloadModel {
         }
 
         private void sendRequest(Broker origin, String requestId, long startMs) {
-            origin.reserve(customer, requestId, createRequest(destinationDomain), reply -> {
+            ReservationRequest request =
+                    createRequest(destinationDomain).toBuilder().setMbps(mbps).build();
+            origin.reserve(customer, requestId, request, reply -> {
                 Reservation.Phase phase = reply instanceof Reply.Success<Reservation>(Reservation reservation)
                         ? reservation.getPhase()
                         : Reservation.Phase.UNDECIDED;
@@ -89,7 +93,7 @@ final class OverloadModel {
                     maxLatencyMs = Math.max(maxLatencyMs, nowMs - startMs);
                 } else if (phase == Reservation.Phase.REFUSED) {
                     refusedCount++;
-                } else {
+                } else if (retries) {
                     shedCount += reply instanceof Reply.Failure ? 1 : 0;
                     retriesByTimeMs
                             .computeIfAbsent(nowMs + 1000, _ -> new ArrayList<>())

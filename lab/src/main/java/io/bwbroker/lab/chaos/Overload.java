@@ -28,10 +28,11 @@ import java.util.stream.Stream;
  */
 final class Overload {
     static final List<Scenario> SCENARIOS = List.of(
-            createScenario("flood-3x", "3 times the capacity for 30 s", overload -> overload.flood(3, false)),
-            createScenario("flood-10x", "10 times the capacity for 30 s", overload -> overload.flood(10, false)),
-            createScenario("origin-flood-3x", "3 times one origin's capacity", overload -> overload.flood(3, true)),
-            createScenario("origin-flood-10x", "10 times one origin's capacity", overload -> overload.flood(10, true)),
+            createScenario("flood-3x", "3 times the capacity for 30 s", overload -> overload.runFlood(3, false)),
+            createScenario("flood-10x", "10 times the capacity for 30 s", overload -> overload.runFlood(10, false)),
+            createScenario("origin-flood-3x", "3 times one origin's capacity", overload -> overload.runFlood(3, true)),
+            createScenario(
+                    "origin-flood-10x", "10 times one origin's capacity", overload -> overload.runFlood(10, true)),
             createScenario("burst", "The calls of 10 s arrive in 1 s", Overload::sendBurst),
             createScenario("busy-machine", "Other threads take half of the cores", Overload::occupyCores),
             createScenario("quote-flood", "5,000 open quotes toward a carrier that is down", Overload::floodQuotes),
@@ -43,11 +44,15 @@ final class Overload {
     private static final Duration FLOOD_DURATION = Duration.ofSeconds(30);
     /** The backlog of a larger flood would take minutes to serve, so its clients leave when it ends. */
     private static final int MAX_DRAINED_FACTOR = 3;
-    /** The longest time for which an origin still works for a client that has left. */
-    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+    /** A fast origin gets a shorter flood, and its clients leave too, to stay within one customer's live reservations. */
+    private static final int MAX_ORIGIN_SETUP_COUNT = 150_000;
+
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(1);
 
     private static final Duration NORMAL_LOAD_DURATION = Duration.ofSeconds(10);
-    private static final int CAPACITY_CONCURRENCY = 1_000;
+    /** With fewer open calls, latency limits the rate of the full federation. */
+    private static final int CAPACITY_CONCURRENCY = 4_000;
+
     private static final int QUOTE_CONCURRENCY = 5_000;
     private static final int SECOND_CUSTOMER_RATE_PER_S = 10;
     /** Feeds of 2 to 8 Mbps all fit. */
@@ -93,8 +98,12 @@ final class Overload {
         return new Scenario(name, description, run -> measurement.execute(new Overload(run)));
     }
 
-    private void flood(int factor, boolean oneOrigin) throws InterruptedException {
+    private void runFlood(int factor, boolean oneOrigin) throws InterruptedException {
         double capacityPerS = measureCapacity(oneOrigin);
+        boolean drains = factor <= MAX_DRAINED_FACTOR && !oneOrigin;
+        long durationS = oneOrigin
+                ? Math.min(FLOOD_DURATION.toSeconds(), (long) Math.ceil(MAX_ORIGIN_SETUP_COUNT / capacityPerS))
+                : FLOOD_DURATION.toSeconds();
         long termSum = client.readTermSum();
         ResourceUsage.Meter meter = new ResourceUsage.Meter(run.cluster.getManifest());
         LongAdder confirmedCount = new LongAdder();
@@ -113,25 +122,24 @@ final class Overload {
                         answer -> confirmedCount.add(answer.isConfirmed() ? 1 : 0),
                         _ -> {}),
                 factor * capacityPerS);
-        Thread.sleep(FLOOD_DURATION);
-        run.addFigure(
-                "goodput_percent",
-                Math.round(100.0 * confirmedCount.sum() / FLOOD_DURATION.toSeconds() / capacityPerS));
-        if (factor > MAX_DRAINED_FACTOR) {
+        Thread.sleep(Duration.ofSeconds(durationS));
+        run.addFigure("duration_s", durationS);
+        run.addFigure("goodput_percent", Math.round(100.0 * confirmedCount.sum() / durationS / capacityPerS));
+        if (!drains) {
             flood.run.cancel();
         }
         flood.run.requestStop();
         finishSecondCustomer(secondCustomer);
         LoadReport report = checkReport("flood", flood.report.join());
         floodClient.close();
-        run.addFigure("offered_per_s", report.sentCount() / FLOOD_DURATION.toSeconds());
+        run.addFigure("offered_per_s", report.sentCount() / durationS);
         run.addFigure("http_429", report.retries().overloaded());
         run.addFigure(
                 "rss_mib", meter.finishMeasurement(report.confirmedCount()).residentMib());
-        if (factor > MAX_DRAINED_FACTOR) {
-            Thread.sleep(QUEUE_TIMEOUT);
-        } else {
+        if (drains) {
             run.addFigure("drained_goodput_percent", Math.round(100 * report.goodputPerS() / capacityPerS));
+        } else {
+            Thread.sleep(RECOVERY_TIME);
         }
         run.addFigure("p99_ms_after", sendNormalLoad(Duration.ofSeconds(1)));
         requireNoElection(termSum);
