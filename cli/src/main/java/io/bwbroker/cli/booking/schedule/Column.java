@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** The columns of a schedule. */
 enum Column {
-    REQUEST_ID("request_id", "feed id", "id", "booking id", "booking ref", "reference", "ref", "uid"),
+    REQUEST_ID("request_id", "feed id", "id", "booking id", "booking ref", "reference", "uid"),
     SOURCE("source", "source site", "venue", "stadium", "from"),
     DESTINATION("destination", "destination site", "studio", "to"),
     BANDWIDTH(
