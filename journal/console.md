@@ -61,3 +61,17 @@ refreshed looked like a current one. `ConsoleAccuracyIT` drives each case in Chr
 
 A screenshot showed a mistake in the first version of the stale marks: at start-up an origin whose leader had not yet
 answered, but one of whose followers had, was shown as down.
+
+## A whole match (3ee8877)
+
+The console's process turns the form into the members of a group and quotes each. The page stores those members like any purchase, so a
+repetition after a reload sends the same group.
+
+| What a match's quote binds | Verdict |
+| --- | --- |
+| Paths and prices, as for one feed | Not built. Members are quoted alone and compete for links, and later replacements would inherit the path. |
+| Nothing, but Book quotes again and stops if the total has risen | Built and dropped. The origin alternates between routes of equal length and different price, so the first trial stopped for no reason. |
+| Each member's price | Chosen. A primary gets the lower limit of its pair, or it could take its backup's only cheap path. |
+
+A test of the maintenance tile failed once in CI and looked like a timing problem. It counted full links, and another test had left one full.
+The three browser classes pass when they run at once on two cores, with their clusters and browsers.

@@ -14,7 +14,10 @@ to a sheet. `book --sync` must release deleted rows, and never anything else.
 | A shared ID, and either the same file name or half of the schedule's feeds | Chosen. When in doubt, it releases nothing. |
 
 Unrelated sheets that reuse IDs such as 1 to 20 still look like revisions of each other; the plan shows that before it is applied.
-A row that was booked without the label and then deleted is not released.
+
+92ab653 set no label, so its deleted rows were not released. Releasing every unlabelled booking would cancel those made by hand, and
+labels cannot be added without a replacement. But its results file lists what the sheet booked, so that file now decides, under the same
+rule of a shared ID (2f7f02a). Without the file, the plan names the candidates and releases none.
 
 Labelling every row had a cost that was not foreseen: a plain `PUT` that repeated a booked row got 422, which an acceptance test
 found. A retry may therefore omit its labels.
@@ -40,8 +43,32 @@ Two runs on the `small` preset, with a load average of 24 to 56 on 32 cores from
 | 10,000 rows: add all; nothing to do; quote all changes | 10.7; 6.3; 7.9 | 8.3; 5.6; 9.8 |
 | 10,000 rows: move all, singly; in groups of 10 | 15.8; 11.4 | 14.7; 14.6 |
 
-A change costs two calls: the `PUT`, and a `DELETE` that waits for the old reservation's final credit. `--yes` skips the quotes,
-which would be a third.
+Then on an otherwise idle VM with 8 cores, which ran the 18 JVMs of `small` and the command. Seconds for 10,000 rows with `--sync --yes`;
+median (range) of three alternating runs, each on a new cluster. **A move still misses the goal there.**
+
+| | f4813b8 | bbca1a5 | f4813b8, groups of 10 | bbca1a5, groups of 10 |
+| --- | --- | --- | --- | --- |
+| Add | 9.9 (9.7-10.8) | 9.2 (8.3-9.3) | 9.8 (9.1-10.5) | 9.0 (8.8-9.8) |
+| No change | 4.7 (4.5-4.8) | 4.0 (3.6-4.2) | 4.6 (4.0-5.4) | 4.1 (4.1-4.3) |
+| Move | 20.8 (18.0-21.0) | 18.1 (16.9-18.2) | 22.5 (21.1-22.6) | 14.8 (14.7-16.5) |
+| Release | 10.3 (10.1-10.4) | 9.6 (9.5-9.7) | 10.1 (9.8-10.5) | 10.0 (9.1-10.7) |
+
+The first guess was the command, which used 25 CPU-seconds. A timeline showed 5 s before the first request, 13 s in which the leaders of the two
+origins each used a whole core and the nodes together six, and 2 s for the credits. The nodes spent 8.5 ms on a replacement and 3.3 ms on a new
+reservation, so the brokers' cost of a replacement stands in the way.
+
+| Change | Effect |
+| --- | --- |
+| Credits from a listing, not a `DELETE` each; the listing is read while rows are parsed; only one subcommand is built | Together, in one run: move 19.0 to 17.7 s, no change 4.4 to 4.2 s. Not timed separately. |
+| At most 512 reservations in flight for an origin, not 256 groups | Before, one origin idled for 5 s near the end, probably after a 429; the timeline no longer shows that. |
+| The leader caches rows that it has read (6a18198) | Repeated reads of the old reservation were 29% of its state thread. Not timed alone here. |
+| SerialGC with a 256 MiB young generation for the command | No gain in one run; dropped. |
+
+## Price limits
+
+The console limits a purchase to its quoted price, and a replacement inherits that limit, so a sheet could not upgrade a feed that had been
+extended there. Always sending the largest limit would also let a reroute spend without bound. After a refusal for price, a sync therefore
+quotes without the limit and sends the quoted price as the new one.
 
 ## The console's list (f8e116b)
 
