@@ -21,7 +21,7 @@ final class RequestQueue {
     private static final int MAX_WAITING_COUNT = 8192;
     /** Leaves the last request that starts the time to finish before its call would be answered as pending. */
     private static final long MAX_WAIT_MS = 4500;
-    /** The length of a queue that is shedding, in windows. */
+    /** The length of a queue that has been shedding for a whole {@link #MAX_WAIT_MS}, in windows. */
     private static final int FLOOD_WINDOW_COUNT = 4;
     /** With this many active requests and no signal for a target round trip, the path has stalled. */
     private static final int MIN_STALLED_COUNT = 4;
@@ -110,7 +110,8 @@ final class RequestQueue {
         private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
         private int ownActiveCount;
         private int waitingCount;
-        private long floodEndMs = Long.MIN_VALUE;
+        private long sheddingStartMs;
+        private long sheddingEndMs = Long.MIN_VALUE;
 
         private boolean isEmpty() {
             return ownActiveCount + waitingCount == 0;
@@ -197,14 +198,20 @@ final class RequestQueue {
         return share;
     }
 
-    /** A long queue absorbs a burst. Once it has overflowed it only costs memory and time, so it stays short while it sheds. */
+    /** A long queue absorbs a burst and its retries. In a lasting flood it only costs memory and time. */
     private boolean isFloodQueueFull(Share share) {
-        return scheduler.getMonotonicMs() < share.floodEndMs
+        long nowMs = scheduler.getMonotonicMs();
+        return nowMs < share.sheddingEndMs
+                && nowMs - share.sheddingStartMs >= MAX_WAIT_MS
                 && share.waitingCount >= FLOOD_WINDOW_COUNT * window.getSize();
     }
 
     private void shedCall(Share share, PendingCall<?> call) {
-        share.floodEndMs = scheduler.getMonotonicMs() + IDLE_TIMEOUT_MS;
+        long nowMs = scheduler.getMonotonicMs();
+        if (nowMs >= share.sheddingEndMs) {
+            share.sheddingStartMs = nowMs;
+        }
+        share.sheddingEndMs = nowMs + IDLE_TIMEOUT_MS;
         call.fail(Reply.Kind.OVERLOADED, OVERLOAD_DETAIL);
     }
 

@@ -53,12 +53,12 @@ class FlowControlTest {
         flood.retries = false;
         Client later = model.createClient("jelvane", "z");
 
-        model.runFor(12_000, () -> flood.reserve(3));
+        model.runFor(20_000, () -> flood.reserve(3));
         model.runFor(1000);
         later.reserve(1);
         model.runFor(10);
 
-        assertThat(flood.confirmedCount).isGreaterThan(12_000 * 9 / 10);
+        assertThat(flood.confirmedCount).isGreaterThan(20_000 * 9 / 10);
         assertThat(later.confirmedCount).isOne();
     }
 
@@ -135,6 +135,19 @@ class FlowControlTest {
         assertThat(burst.shedCount).isZero();
         assertThat(model.hub.signalCount).isLessThan(2 * 8000 + 10);
         assertThat(kickoff.maxLatencyMs).isLessThan(10);
+    }
+
+    @Test
+    void burstThatOverflowsQueueStillDrainsAtCapacity() {
+        OverloadModel model = new OverloadModel(1);
+        model.hub.setupsPerS = 1000;
+        Client burst = model.createClient("jelvane", "z");
+
+        model.runFor(1000, () -> burst.reserve(8));
+        model.runFor(8600);
+
+        assertThat(burst.confirmedCount).isEqualTo(8000);
+        assertThat(burst.shedCount).isBetween(1, 3000);
     }
 
     @Test
