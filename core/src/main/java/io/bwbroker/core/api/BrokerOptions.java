@@ -10,6 +10,7 @@ import java.util.Properties;
  *     replication round for each route that is refused
  * @param shedThreshold the largest window of an origin: the number of undecided requests toward one destination domain
  *     above which new ones always wait in the queue
+ * @param targetDelayMs the queueing delay in the domains of a path that a window allows
  * @param maxLiveReservations the number of holds and allocations in the calendars above which the domain refuses
  * @param horizonIntervalMs the interval at which the leader logs the verified time and prunes the calendars
  */
@@ -17,10 +18,11 @@ public record BrokerOptions(
         ContentionPolicy contentionPolicy,
         boolean earlyCrankback,
         int shedThreshold,
+        int targetDelayMs,
         int maxLiveReservations,
         long horizonIntervalMs) {
     public static final BrokerOptions DEFAULT =
-            new BrokerOptions(ContentionPolicy.PRIORITY, true, 512, 1_000_000, 60_000);
+            new BrokerOptions(ContentionPolicy.PRIORITY, true, 512, 50, 1_000_000, 60_000);
 
     /** Twice what one reservation at distinct times takes, so that the calendars leave half of the heap free. */
     private static final int HEAP_BYTES_PER_RESERVATION = 384;
@@ -43,16 +45,19 @@ public record BrokerOptions(
                 settings.readEnum("contentionPolicy", DEFAULT.contentionPolicy),
                 settings.readBoolean("earlyCrankback", DEFAULT.earlyCrankback),
                 settings.readInteger("shedThreshold", DEFAULT.shedThreshold),
+                settings.readInteger("targetDelayMs", DEFAULT.targetDelayMs),
                 settings.readInteger(
                         "maxLiveReservations", Ints.saturatedCast(maxHeapBytes / HEAP_BYTES_PER_RESERVATION)),
                 settings.readLong("horizonIntervalMs", DEFAULT.horizonIntervalMs));
     }
 
     public BrokerOptions withContentionPolicy(ContentionPolicy policy) {
-        return new BrokerOptions(policy, earlyCrankback, shedThreshold, maxLiveReservations, horizonIntervalMs);
+        return new BrokerOptions(
+                policy, earlyCrankback, shedThreshold, targetDelayMs, maxLiveReservations, horizonIntervalMs);
     }
 
     public BrokerOptions withMaxLiveReservations(int count) {
-        return new BrokerOptions(contentionPolicy, earlyCrankback, shedThreshold, count, horizonIntervalMs);
+        return new BrokerOptions(
+                contentionPolicy, earlyCrankback, shedThreshold, targetDelayMs, count, horizonIntervalMs);
     }
 }

@@ -10,8 +10,6 @@ import java.util.Map;
  * that the queue stands at the origin, where it costs nothing, and not in the domains of the path. See docs/overload.md.
  */
 final class CongestionWindow {
-    /** The target round trip is twice the route's base round trip plus this. */
-    private static final long TARGET_DELAY_MS = 50;
     /** A longer round trip is queueing or a cold start rather than distance. */
     private static final long MAX_BASE_ROUND_TRIP_MS = 250;
     /** A base round trip rises by 1 ms in this time of use, so that it follows a route that has become slower. */
@@ -28,15 +26,16 @@ final class CongestionWindow {
     }
 
     private final int maxSize;
+    /** The target round trip is twice the route's base round trip plus this. */
+    private final int targetDelayMs;
+
     private final Map<List<String>, Base> basesByRoute = new HashMap<>();
     private double size;
-    private long targetMs = TARGET_DELAY_MS;
+    private long targetMs;
 
-    CongestionWindow(int maxSize) {
-        this(maxSize, maxSize);
-    }
-
-    CongestionWindow(int initialSize, int maxSize) {
+    CongestionWindow(int initialSize, int maxSize, int targetDelayMs) {
+        this.targetDelayMs = targetDelayMs;
+        this.targetMs = targetDelayMs;
         this.maxSize = maxSize;
         this.size = Math.min(initialSize, maxSize);
     }
@@ -61,7 +60,7 @@ final class CongestionWindow {
 
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
-        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + TARGET_DELAY_MS;
+        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + targetDelayMs;
         changeSize(1 - (double) roundTripMs / targetMs, activeCount);
     }
 

@@ -51,6 +51,10 @@ final class FlowControl {
         return getSetupQueue(findDestination(reservation)).admitRequest(call, reservation.getCustomer(), weight, retry);
     }
 
+    int getTargetDelayMs() {
+        return options.targetDelayMs();
+    }
+
     void countRefusal(String customer) {
         refusalBudget.countRefusal(customer, scheduler.getMonotonicMs());
     }

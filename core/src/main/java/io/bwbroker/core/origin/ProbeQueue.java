@@ -18,9 +18,9 @@ final class ProbeQueue {
     private final SequencedSet<Setup> waiters = new LinkedHashSet<>();
     private int openCount;
 
-    ProbeQueue(Scheduler scheduler, int maxWindowSize) {
+    ProbeQueue(Scheduler scheduler, int maxWindowSize, int targetDelayMs) {
         this.scheduler = scheduler;
-        this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize);
+        this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize, targetDelayMs);
     }
 
     /** Calls {@link Setup#openProbe}, now or when it is the turn of {@code setup}. */

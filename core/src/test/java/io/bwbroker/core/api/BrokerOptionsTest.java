@@ -19,12 +19,13 @@ class BrokerOptionsTest {
         properties.setProperty("bwbroker.contentionPolicy", "backoff");
         properties.setProperty("bwbroker.earlyCrankback", "false");
         properties.setProperty("bwbroker.shedThreshold", "7");
+        properties.setProperty("bwbroker.targetDelayMs", "6");
 
         properties.setProperty("bwbroker.maxLiveReservations", "8");
         properties.setProperty("bwbroker.horizonIntervalMs", "9");
 
         assertThat(BrokerOptions.fromProperties(properties, 1))
-                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7, 8, 9));
+                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7, 6, 8, 9));
     }
 
     @ParameterizedTest

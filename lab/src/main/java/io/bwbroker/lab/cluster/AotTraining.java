@@ -93,7 +93,7 @@ final class AotTraining {
 
     private void recordClasses(NodeJvm recordingJvm) throws IOException, InterruptedException {
         ProcessHandle process =
-                cluster.startNode(cluster.getDirectory().describeNode(domain.id(), recorder.id(), recordingJvm));
+                cluster.startNode(cluster.getDirectory().describeNode(domain.id(), recorder.id(), recordingJvm, null));
         cluster.startAll();
         Set<Role> remainingRoles = EnumSet.allOf(Role.class);
         for (int electionCount = 0; electionCount < MAX_ELECTION_COUNT; electionCount++) {

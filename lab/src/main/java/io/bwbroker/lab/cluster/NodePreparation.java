@@ -2,7 +2,6 @@ package io.bwbroker.lab.cluster;
 
 import io.bwbroker.cli.support.nodes.Installation;
 import io.bwbroker.cli.support.nodes.NodeImage;
-import io.bwbroker.cli.support.nodes.NodeJvm;
 import java.io.IOException;
 import java.nio.file.Files;
 
@@ -13,7 +12,7 @@ public final class NodePreparation {
     /** A failure costs only speed, so it is a warning. */
     public static void prepareNodes(int nodeCount) throws InterruptedException {
         Installation installation = Installation.locateCurrent();
-        if (NodeImage.isPreferred(nodeCount, NodeJvm.listUserFlags()) && provideImage(installation)) {
+        if (NodeImage.isPreferred(nodeCount) && provideImage(installation)) {
             return;
         }
         if (nodeCount < NodeImage.MIN_LARGE_NODE_COUNT || Files.exists(installation.getAotCacheFile())) {

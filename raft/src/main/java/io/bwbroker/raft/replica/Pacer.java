@@ -9,8 +9,6 @@ final class Pacer {
     /** Up to this mean wait the processors have room, and a longer interval would only add latency. */
     private static final long UNCONTENDED_WAIT_NANOS = 450_000;
 
-    private static final long MAX_CONTENDED_INTERVAL_MS = 40;
-
     private final ReplicaOptions options;
 
     /** When the last entry was due at the mean interval, or when it was proposed if that was later. */
@@ -28,7 +26,7 @@ final class Pacer {
     void recordProposal(long nowMs, long processorWaitNanos) {
         long contendedIntervalMs = (processorWaitNanos - UNCONTENDED_WAIT_NANOS) * options.pacingFactor() / 1_000_000;
         long intervalMs =
-                Math.max(options.minEntryIntervalMs(), Math.min(contendedIntervalMs, MAX_CONTENDED_INTERVAL_MS));
+                Math.max(options.minEntryIntervalMs(), Math.min(contendedIntervalMs, options.maxEntryIntervalMs()));
         scheduledTimeMs = Math.max(scheduledTimeMs + intervalMs, nowMs);
     }
 }

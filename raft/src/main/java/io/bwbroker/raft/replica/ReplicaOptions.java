@@ -12,6 +12,7 @@ import java.util.Properties;
  * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
  * @param minEntryIntervalMs the minimum mean time between proposed entries
+ * @param maxEntryIntervalMs the most to which {@code pacingFactor} raises that time
  * @param pacingFactor the mean time between entries as a multiple of the excess wait for a processor
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
  * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
@@ -31,6 +32,7 @@ public record ReplicaOptions(
         boolean electOnDisconnect,
         int maxInFlightEntries,
         int minEntryIntervalMs,
+        int maxEntryIntervalMs,
         int pacingFactor,
         int deferredEntryDelayMs,
         int lazyReplicationIntervalMs,
@@ -48,6 +50,7 @@ public record ReplicaOptions(
         requireRange("electionTimeoutMs", electionTimeoutMs, 1, 60_000);
         requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
         requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
+        requireRange("maxEntryIntervalMs", maxEntryIntervalMs, 0, 1000);
         requireRange("pacingFactor", pacingFactor, 0, 1000);
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
         requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
@@ -72,6 +75,7 @@ public record ReplicaOptions(
                 // Lowers latency where many nodes share the processors, and raises it on machines of their own.
                 // `cluster up` sets it from the number of nodes per core. See journal/pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
+                settings.readInteger("maxEntryIntervalMs", 40),
                 settings.readInteger("pacingFactor", 200),
                 settings.readInteger("deferredEntryDelayMs", 50),
                 settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),

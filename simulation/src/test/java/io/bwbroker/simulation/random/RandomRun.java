@@ -26,6 +26,7 @@ final class RandomRun {
                 random.nextBoolean() ? ContentionPolicy.BACKOFF : ContentionPolicy.PRIORITY,
                 random.nextInt(4) > 0,
                 random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold(),
+                BrokerOptions.DEFAULT.targetDelayMs(),
                 BrokerOptions.DEFAULT.maxLiveReservations(),
                 seed % 2 == 0 ? 3_000 : BrokerOptions.DEFAULT.horizonIntervalMs());
         Federation federation = new Federation(seed, spec, options, false);

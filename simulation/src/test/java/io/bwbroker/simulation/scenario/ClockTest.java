@@ -60,6 +60,7 @@ class ClockTest {
                         defaults.contentionPolicy(),
                         defaults.earlyCrankback(),
                         defaults.shedThreshold(),
+                        defaults.targetDelayMs(),
                         defaults.maxLiveReservations(),
                         HOUR_MS),
                 Set.of());

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of a cluster directory. */
 public record ClusterDirectory(Path path) {
@@ -61,7 +62,7 @@ public record ClusterDirectory(Path path) {
     }
 
     /** Derives a node's manifest entry from its configuration file. */
-    public ClusterManifest.Node describeNode(String domainId, String nodeId, NodeJvm jvm) {
+    public ClusterManifest.Node describeNode(String domainId, String nodeId, NodeJvm jvm, @Nullable NodeImage image) {
         DomainDirectory domain = getDomain(domainId);
         NodeConfig config = NodeConfigFile.read(domain.getConfigFile(nodeId));
         return new ClusterManifest.Node(
@@ -72,6 +73,6 @@ public record ClusterDirectory(Path path) {
                 config.pidFile().toString(),
                 domain.getLogFile(nodeId).toString(),
                 jvm.createCommand(domain.getConfigFile(nodeId)),
-                jvm.createImageCommand(domain.getConfigFile(nodeId)));
+                image == null ? null : image.createCommand(domainId, domain.getConfigFile(nodeId)));
     }
 }

@@ -68,7 +68,7 @@ public final class ClusterInitializer {
             checkNothingIsOverwritten();
             Files.writeString(marker, Files.exists(directory.getTopologyFile()) ? "" : "topology");
             try {
-                writeFiles(jvm.withHosts(membersByDomain.values().stream()
+                writeFiles(jvm.withPacing(membersByDomain.values().stream()
                         .flatMap(List::stream)
                         .map(Member::host)
                         .toList()));
@@ -170,7 +170,7 @@ public final class ClusterInitializer {
                 customerTokens,
                 sites.stream().map(Federation.Site::id).toList(),
                 requireNonNull(membersByDomain.get(domain.id())).stream()
-                        .map(member -> directory.describeNode(domain.id(), member.id(), jvm))
+                        .map(member -> directory.describeNode(domain.id(), member.id(), jvm, null))
                         .toList());
     }
 }

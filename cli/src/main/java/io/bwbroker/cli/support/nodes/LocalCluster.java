@@ -52,14 +52,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Paths and commands are derived anew, because the directory may have moved and the installation changed. */
-    LocalCluster(ClusterDirectory directory, NodeJvm jvm) throws IOException {
+    private LocalCluster(ClusterDirectory directory, Installation installation) throws IOException {
         this.directory = directory;
         List<Domain> domains = new ArrayList<>();
         List<Domain> storedDomains = directory.readManifest().domains();
-        NodeJvm pacedJvm = jvm.withHosts(storedDomains.stream()
+        List<String> hosts = storedDomains.stream()
                 .flatMap(domain -> domain.nodes().stream())
                 .map(Node::host)
-                .toList());
+                .toList();
+        NodeJvm pacedJvm = new NodeJvm(installation).withPacing(hosts);
+        Optional<NodeImage> image = NodeImage.select(installation, directory, hosts);
         for (Domain stored : storedDomains) {
             Domain domain = new Domain(
                     stored.id(),
@@ -68,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
                     stored.customerTokens(),
                     stored.sites(),
                     stored.nodes().stream()
-                            .map(node -> directory.describeNode(stored.id(), node.id(), pacedJvm))
+                            .map(node -> directory.describeNode(stored.id(), node.id(), pacedJvm, image.orElse(null)))
                             .toList());
             domains.add(domain);
             probesByDomain.put(domain.id(), new DomainProbe(directory, domain));
@@ -78,7 +80,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static LocalCluster open(Path directory) throws IOException {
-        return new LocalCluster(new ClusterDirectory(directory), new NodeJvm(Installation.locateCurrent()));
+        return new LocalCluster(new ClusterDirectory(directory), Installation.locateCurrent());
     }
 
     /** Writes a new cluster to {@code directory} and starts nothing. */

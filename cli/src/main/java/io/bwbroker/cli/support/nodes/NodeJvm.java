@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Every JVM setting of a node. journal/jvm-settings.md has the measurements behind them. */
 public final class NodeJvm {
@@ -66,37 +65,24 @@ public final class NodeJvm {
 
     private final Installation installation;
     private final List<String> extraFlags;
-    /** Empty unless the nodes run the native image. */
-    private final List<String> imageCommandPrefix;
 
     /** Uses the AOT cache of {@code installation} if it exists, and the flags in {@code BWBROKER_NODE_OPTS}. */
     public NodeJvm(Installation installation) {
-        this(installation, listDefaultFlags(installation), List.of());
+        this(installation, listDefaultFlags(installation));
     }
 
-    private NodeJvm(Installation installation, List<String> extraFlags, List<String> imageCommandPrefix) {
+    private NodeJvm(Installation installation, List<String> extraFlags) {
         this.installation = installation;
-        this.imageCommandPrefix = imageCommandPrefix;
         this.extraFlags = extraFlags;
     }
 
-    /**
-     * Returns these settings with pacing for the fullest machine, and with the native image if the federation prefers it.
-     * {@code hosts} has one element for each node.
-     */
-    NodeJvm withHosts(List<String> hosts) {
+    /** Returns these settings with pacing for the fullest machine. {@code hosts} has one element for each node. */
+    NodeJvm withPacing(List<String> hosts) {
         int intervalMs = computeEntryIntervalMs(hosts, Runtime.getRuntime().availableProcessors());
-        String pacingFlag = "-Dbwbroker.minEntryIntervalMs=" + intervalMs;
-        List<String> userFlags = listUserFlags();
         return new NodeJvm(
                 installation,
-                Stream.concat(Stream.of(pacingFlag), extraFlags.stream()).toList(),
-                NodeImage.isPreferred(hosts.size(), userFlags)
-                        ? NodeImage.createCommandPrefix(
-                                installation,
-                                Stream.concat(Stream.of(pacingFlag), userFlags.stream())
-                                        .toList())
-                        : List.of());
+                Stream.concat(Stream.of("-Dbwbroker.minEntryIntervalMs=" + intervalMs), extraFlags.stream())
+                        .toList());
     }
 
     static int computeEntryIntervalMs(List<String> hosts, int coreCount) {
@@ -121,8 +107,7 @@ public final class NodeJvm {
                         "-XX:Tier3LoadFeedback=1000",
                         "-XX:Tier3InvocationThreshold=400",
                         "-XX:Tier3MinInvocationThreshold=300",
-                        "-XX:Tier3CompileThreshold=20000"),
-                List.of());
+                        "-XX:Tier3CompileThreshold=20000"));
     }
 
     /** Prints the flags of {@code bwbroker node}. The build stores them in {@code lib/node.options}. */
@@ -142,14 +127,6 @@ public final class NodeJvm {
         return extraFlags.stream().anyMatch(NodeJvm::isFaultInjectionFlag)
                 ? addFaultInjection(command)
                 : List.copyOf(command);
-    }
-
-    @Nullable
-    List<String> createImageCommand(Path configFile) {
-        return imageCommandPrefix.isEmpty()
-                ? null
-                : Stream.concat(imageCommandPrefix.stream(), Stream.of(configFile.toString()))
-                        .toList();
     }
 
     static boolean isFaultInjectionFlag(String flag) {

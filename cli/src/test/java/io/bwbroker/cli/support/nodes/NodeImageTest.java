@@ -7,13 +7,18 @@ import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeImageTest {
+    @TempDir
+    private Path home;
+
     @ParameterizedTest
     @CsvSource({
         "auto, 39, -Da=b, false",
@@ -36,18 +41,51 @@ class NodeImageTest {
     }
 
     @Test
-    void ignoresTheImageOfOtherJars(@TempDir Path home) throws IOException {
-        Installation installation = new Installation(home);
+    void ignoresTheImageOfOtherJars() throws IOException {
         Path jar = Files.createDirectory(home.resolve("lib")).resolve("node.jar");
         Files.writeString(jar, "old");
-        Files.createDirectories(installation.getImageDirectory());
-        Path executable = Files.createFile(NodeImage.getExecutable(installation));
-        assertThat(NodeImage.createCommandPrefix(installation, List.of("-Da=b")))
+        Path executable = createExecutable();
+        assertThat(selectImage().orElseThrow().createCommand("a", Path.of("node.json")))
                 .startsWith(executable.toString())
-                .endsWith("-Da=b");
+                .endsWith("node.json");
 
         Files.writeString(jar, "changed");
 
-        assertThat(NodeImage.createCommandPrefix(installation, List.of())).isEmpty();
+        assertThat(selectImage()).isEmpty();
+    }
+
+    @Test
+    void givesIoThreadsOnlyToTheDomainWithTheMostNeighbours() throws IOException {
+        createExecutable();
+        Federation federation = TopologyFile.parse("topology.yaml", """
+                customers: [{id: customer}]
+                domains:
+                  - {id: a, nodes: 1, pricing: &pricing {setup_fee_micros: 1, micros_per_gbps_hour: 1}}
+                  - {id: b, nodes: 1, pricing: *pricing}
+                  - {id: c, nodes: 1, pricing: *pricing}
+                links:
+                  - {id: l1, a: a, b: b, owner: a, capacity_mbps: 1}
+                  - {id: l2, a: a, b: b, owner: a, capacity_mbps: 1}
+                  - {id: l3, a: c, b: b, owner: c, capacity_mbps: 1}
+                sites: [{id: site, domain: a, capacity_mbps: 1}]
+                """);
+        Files.writeString(home.resolve("topology.json"), TopologyFile.format(federation));
+
+        NodeImage image = selectImage().orElseThrow();
+
+        assertThat(List.of("a", "b", "c"))
+                .filteredOn(id -> image.createCommand(id, home).contains("-Dbwbroker.ioThreads=true"))
+                .containsExactly("b");
+    }
+
+    private Path createExecutable() throws IOException {
+        Installation installation = new Installation(home);
+        Files.createDirectories(installation.getImageDirectory());
+        return Files.createFile(NodeImage.getExecutable(installation));
+    }
+
+    private Optional<NodeImage> selectImage() {
+        return NodeImage.select(
+                new Installation(home), new ClusterDirectory(home), Collections.nCopies(240, "127.1.1.1"));
     }
 }
