@@ -2,7 +2,7 @@ package io.bwbroker.core.origin;
 
 /**
  * The number of reroutes that an origin may have in progress. It follows the setups' target round trip, but starts small and
- * counts all three phases, so reroutes yield before a customer's {@link CongestionWindow} collapses. See journal/disruptions.md.
+ * counts all three phases, so reroutes yield before a customer's {@link CongestionWindow} collapses. See journal/outage-load.md.
  */
 final class RerouteWindow {
     /** All origins of a link start at once, and have no measurement yet. */
