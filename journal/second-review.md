@@ -35,3 +35,15 @@ Each of these fails there, for the reason that it is about.
 
 Not repeated: clocks that are ahead (`audit-of-lost-data.md`) and the console (`console.md`). `ReconcilerTest.sumsAmountsBeyond64Bits` and `OldDiskTest` use
 types that the release lacks.
+
+## Seed sweeps
+
+| Simulation | Seeds after the last fix | Commit |
+| --- | --- | --- |
+| Abstract backend | 14,000 new ones; the first 30,000 | `4deb85d`; `c5e0573` |
+| Raft backend | 3,500 new ones; the first 2,500 | `f684328`; `9548d2f` |
+| Replication faults, both methods | The first 7,000; the first 4,000 | `f684328`; `9548d2f` |
+| Rollbacks | 8,000 new ones with groups; the first 4,000 of both methods | `4deb85d`; `9548d2f` |
+
+None failed. Of 55,000 earlier new seeds of the abstract backend one did, 2012615: a call that waited for another extension got 202 with the document of
+another request that had taken its ID. Groups had the same gap. `4deb85d` compares the parameters first.
