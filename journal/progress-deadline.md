@@ -9,7 +9,7 @@ with 265 to 690 `timeout` refusals where it reached the end.
 The simulation had charged nothing for CPU. It now can: each domain handles one signal at a time. That showed a cliff, not a slope. The race on the
 ring took 0.8 s at 0.5 ms a signal. At 2 ms, 1,984 of 2,000 racers that fitted were refused.
 
-There were two causes:
+There were two causes, which 403b474 and ac35752 address:
 
 - **The deadline counted from the start**, whatever the path answered.
 - **Probes multiplied.** A probe was repeated after 300 ms, because only `HELD` fed the resend interval. Each answer, also to a repetition, then started a new probe.
@@ -31,7 +31,7 @@ These rows were measured while a bug made every hold count as not stalled, so th
 runs passed 10 of 10, with first rounds of 9 to 58 s. Five of them still had `timeout` refusals (19 to 81), and three of those `unreachable` ones; none would have fitted.
 An earlier build failed 1 of 10, in a first round of 41 s with an election and a session that was down for more than 8 s.
 
-`leader-pause`, `rolling-restart`, `clock-ahead` and `deposed-leader` then ran once each with 45 nodes on three cores at 300 calls/s. Their p99 was 11 to 42 s,
+`leader-pause`, `rolling-restart`, `clock-ahead` and `deposed-leader` then ran once each with the `medium` preset on three cores at 300 calls/s. Their p99 was 11 to 42 s,
 and nothing was refused. `deposed-leader` failed because its holds were listed for 10,012 ms. `leader-kill` refused nothing either, but failed because that machine served
 no more than the offered rate, so its backlog never drained.
 
