@@ -4,7 +4,7 @@
 
 The nodes of `cluster up` run C1 only. Finished C2 code had served the kickoff on 14.5 cores instead of 22.5, after 2,100 CPU-seconds of
 compilation (roofline.md). We looked for a form of C2 that a start of 30 s, or idle processors, can pay for. **We found none, and the nodes still
-run C1.** Two scheduling changes were adopted (`7e2282c`).
+run C1.** native-image.md has what replaced it for large federations. Two scheduling changes were adopted (`7e2282c`).
 
 ## Method
 
