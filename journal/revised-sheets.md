@@ -35,9 +35,9 @@ cells that store an ISO date (`t="d"`), and does not expose merged ranges.
 
 ## Sheets that the code was not tuned to (2f7f02a)
 
-44 workbooks and exports of the same three feeds were written in other layouts. Five were silently misread: a merged match cell left a feed
+45 workbooks and exports of the same three feeds were written in other layouts. Five were silently misread: a merged match cell left a feed
 without its label, and so outside its group and its bill; `Backup?` and `Backup required` booked no backup; `00:30 (+1)` was read as an offset; and a row
-with the status `Cancelled` was booked. The merged ranges are now read from the sheet's XML. Afterwards 26 equal the clean file, and 18 give
+with the status `Cancelled` was booked. The merged ranges are now read from the sheet's XML. Afterwards 27 equal the clean file, and 18 give
 an error that names the cause.
 
 More names for columns can never be complete, so `--column` selects any heading. Subheadings and totals are now skipped, but only if the row has the

@@ -64,6 +64,9 @@ reservation, so the brokers' cost of a replacement stands in the way.
 | The leader caches rows that it has read (6a18198) | Repeated reads of the old reservation were 29% of its state thread. Not timed alone here. |
 | SerialGC with a 256 MiB young generation for the command | No gain in one run; dropped. |
 
+With nodes from the native image (`BWBROKER_NODE_RUNTIME=image`, eb85b4a, three runs, not alternated), singly and in groups: add 5.7 and 5.8 s, no change 3.6 and
+3.3 s, move 11.8 (11.7-12.3) and 11.5 (11.1-12.0) s, release 8.0 and 8.2 s. The 36 JVMs of `medium` needed 22.8 s (21.6-23.3) to move singly. The full federation was not measured.
+
 ## Price limits
 
 The console limits a purchase to its quoted price, and a replacement inherits that limit, so a sheet could not upgrade a feed that had been
