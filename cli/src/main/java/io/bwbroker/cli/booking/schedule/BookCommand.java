@@ -160,10 +160,6 @@ public final class BookCommand implements Callable<Integer> {
             throw new CommandException(file + " has no rows below its header");
         }
         LabelColumns labelColumns = new LabelColumns(table, parser.listIgnoredColumns(), groupHeading);
-        if (groupHeading != null && !labelColumns.getNames().contains(Labels.normalizeName(groupHeading))) {
-            throw new CommandException("--group-by must name a label column, but is '%s'; %s has: %s"
-                    .formatted(groupHeading, file, labelColumns.getNames()));
-        }
         parser.listNoteRows()
                 .forEach(row -> printNote("row %d is no feed, and is skipped: %s"
                         .formatted(row.number(), String.join(" ", row.cells()).strip())));
@@ -172,11 +168,15 @@ public final class BookCommand implements Callable<Integer> {
         }
         if (!labelColumns.getIgnoredHeadings().isEmpty()) {
             printNote(
-                    "Ignored columns: %s (labels are at most %d columns with distinct ASCII names and values of up to %d bytes)"
+                    "Ignored columns: %s (labels are at most %d columns with distinct ASCII names and values of up to %d bytes, in a file saved as UTF-8)"
                             .formatted(
                                     String.join(", ", labelColumns.getIgnoredHeadings()),
                                     LabelColumns.MAX_COUNT,
                                     LabelColumns.MAX_VALUE_BYTES));
+        }
+        if (groupHeading != null && !labelColumns.getNames().contains(Labels.normalizeName(groupHeading))) {
+            throw new CommandException("--group-by must name a label column, but is '%s'; %s has: %s"
+                    .formatted(groupHeading, file, labelColumns.getNames()));
         }
         return labelColumns.addLabels(table, rows);
     }

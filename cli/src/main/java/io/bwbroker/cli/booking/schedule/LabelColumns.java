@@ -41,9 +41,7 @@ final class LabelColumns {
                     && Identifiers.isValidName(name)
                     && !name.startsWith(RESERVED_PREFIX)
                     && !indexesByName.containsKey(name)
-                    && table.rows().stream()
-                            .allMatch(row ->
-                                    getValue(row, index).getBytes(StandardCharsets.UTF_8).length <= MAX_VALUE_BYTES)) {
+                    && table.rows().stream().allMatch(row -> isValidValue(getValue(row, index)))) {
                 indexesByName.put(name, index);
             } else {
                 ignoredHeadings.add(heading);
@@ -73,6 +71,11 @@ final class LabelColumns {
         indexesByName.forEach((name, index) -> labels.put(name, getValue(row, index)));
         labels.values().removeIf(String::isEmpty);
         return labels;
+    }
+
+    /** U+FFFD stands for bytes that were not UTF-8. Labels with it would be wrong, and different ones could become equal. */
+    private static boolean isValidValue(String value) {
+        return value.getBytes(StandardCharsets.UTF_8).length <= MAX_VALUE_BYTES && !value.contains("\uFFFD");
     }
 
     private static String getValue(Row row, int index) {
