@@ -84,6 +84,9 @@ public final class NodeFeature implements Feature {
 
         RuntimeResourceAccess.addResource(getClass().getModule(), "openapi.yaml");
         RuntimeResourceAccess.addResource(getClass().getModule(), "simplelogger.properties");
+        // The first lookup of a host name reads the list of resolver providers, which is empty.
+        RuntimeResourceAccess.addResource(
+                getClass().getModule(), "META-INF/services/java.net.spi.InetAddressResolverProvider", new byte[0]);
     }
 
     private static void registerSubtypes(BeforeAnalysisAccess access, Class<?> type, Consumer<Class<?>> registration) {
