@@ -17,6 +17,7 @@ class ContentionTest {
                 Race.Result result = race.run(0);
                 assertThat(result.falseRefusalCount()).as("%s", race).isZero();
                 assertThat(result.timeoutCount()).as("%s", race).isZero();
+                assertThat(result.retryCount()).as("%s", race).isZero();
             }
         }
     }

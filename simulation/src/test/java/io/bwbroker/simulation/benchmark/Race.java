@@ -37,14 +37,16 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
 
     /**
      * @param falseRefusalCount refused requests that would fit on their last path after the race
+     * @param retryCount calls that were repeated because their answer was pending or a failure
      * @param lastAnswerMs from the first arrival
      */
-    record Result(double soldPercent, int falseRefusalCount, int timeoutCount, double lastAnswerMs) {}
+    record Result(double soldPercent, int falseRefusalCount, int timeoutCount, int retryCount, double lastAnswerMs) {}
 
     /** A client that repeats its call until it has a final outcome. */
     private static final class Racer {
         private final Supplier<ClientCall<Reservation>> sender;
         private ClientCall<Reservation> call;
+        private int callCount;
 
         Racer(Supplier<ClientCall<Reservation>> sender) {
             this.sender = sender;
@@ -59,6 +61,7 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
         void repeatIfOpen() {
             if (call == null || (call.isAnswered() && !isFinished())) {
                 call = sender.get();
+                callCount++;
             }
         }
     }
@@ -129,7 +132,8 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
             unsoldMbps += computeUnsoldMbps(checked, "l" + i);
         }
         double soldPercent = 100 - 100.0 * unsoldMbps / (scarceLinkCount * CAPACITY_MBPS);
-        return new Result(soldPercent, falseRefusalCount, timeoutCount, lastAnswerUs / 1000.0);
+        int retryCount = racers.stream().mapToInt(racer -> racer.callCount - 1).sum();
+        return new Result(soldPercent, falseRefusalCount, timeoutCount, retryCount, lastAnswerUs / 1000.0);
     }
 
     private ReservationRequest createRequest(Random random) {
