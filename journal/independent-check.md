@@ -109,3 +109,80 @@ requests. Prices never change in them, so the tombstone against a deposed leader
 - `CommitTest.minimumIntervalPacesEntries` expects 102 entries instead of 101 in the same 1,000 to 1,020 ms. That pins a weaker
   contract, a mean interval with a burst of two, just as tightly. `PacerTest` checks that idle time earns no larger burst.
 - `ReplicaOptionsTest` changed only the expected wording. Booleans are now case-insensitive, as other node settings already were.
+
+## Check of the native image, on separate machines
+
+A model that wrote none of the product ran `2bc2d8d` on six virtual machines of 4 vCPUs, with the clients on a seventh. Half of each
+domain's nodes ran the image and half JVMs, and every restart switched a node's runtime on the same data. Two federations shared the
+machines and the faults, for 230 s:
+
+- **Ring:** five domains on 17 nodes, under `DisruptionWorkload` plus clients that race extensions. Its five links peaked at 29,815 to
+  29,999 of 30,000 Mbps.
+- **Small:** the `small` preset, under `bench --rate 600 --scale 0.3 --any-node --duplicate-percent 2 --history FILE --audit`. No link filled.
+
+| Promise | Source | Check on the ring |
+| --- | --- | --- |
+| Capacity, durable confirmation, one charge per domain, idempotent retries, no false `capacity` refusal | Brief, guarantees | `promises.py` |
+| Holds end within 10 s | Brief | Every domain's holds, listed every 0.15 s in both federations |
+| One winner among replacements; a group has one outcome | API | `change_promises.py` |
+| Nothing is sold in an outage; what it affects is rerouted or reported; events are complete and in order | Disruptions | `disruption_promises.py` |
+| Extensions keep the path and bandwidth, and follow each other without a gap or an overlap | Interface | Added for this run, on undisturbed chains |
+| A retry never gets 422, nor 400 once the request is known | Guarantees | Added for this run |
+| A node with an old or empty disk recovers by itself | Replication | The checks above, and the nodes' logs |
+
+**No promise was violated.** The ring's record has 85,594 calls about 24,096 reservations, 196 outages, 308 terminations and 81,670 events.
+Of the reservations, 13,414 were confirmed, 4,383 refused for `capacity` and 137 as `unreachable`. Each of eight falsifications of that record
+was reported. The small federation confirmed 131,008 requests and refused 6,772 as `unreachable`, with no error. `audit` and `reconcile`
+exited with 0 on both.
+
+The table counts from the heal or the start command. *Serving* means that every domain has answered a listing, which starts the promised 10 s.
+*Gone* is the last listing of a hold from the fault or from the second after that.
+
+| Fault | Serving in s (ring, small) | Gone in s |
+| --- | --- | --- |
+| Power loss and empty disks on two machines, one after the other | 0.2, 0.1 | None listed |
+| Partition between the domains, 12 s | 0.1, 0.2 | 0.7, 0.3 |
+| Old disks on one machine, while a second has lost power | 4.4, 4.3 | 4.9, 6.0 |
+| Two machines paused, 8 and 6 s | 0.3, 0.5 | 0.8, 0.2 |
+| One-way partition, then power loss of whole domains for 13 s | 4.4, 1.1 | 4.6, 2.7 |
+| Four partitions in 13 s, the last without a majority | 0.2, 0.8 | None listed, 1.0 |
+| SIGTERM and old disks on one machine, then power loss of all | 5.7, 5.5 | 6.2, 7.1 |
+| 20% packet loss on one machine, and 20 IOPS on another | 0.1, 0.3 | None listed |
+
+A power loss here keeps direct writes, so it cannot show that the log is synced. `/proc/PID/fdinfo` shows `O_DSYNC` and `O_DIRECT` on the
+log and its metadata in both runtimes.
+
+### Defects found
+
+| Defect | Fix |
+| --- | --- |
+| Since `594463b`, an image that dialled a neighbour logged missing reflection on `SSLParameters`, which the acceptance tests reject. | `2bc2d8d` |
+| With host names instead of addresses, an image logged a missing resource at each start. The tests use addresses, so they do not cover this. | `ead687a` |
+| `403b474` let racers retry for 70 s, also in `ContentionTest.refusesNoRacerThatWouldFit`, where the first answer had to be final. | That test now requires no retry, and passes. |
+
+### The limit of live reservations
+
+On `a40aec5`, three image nodes with `-Xmx512m` took groups of 100 reservations of 1 Mbps, each with its own start and end, at about 5,000/s.
+The domain stopped at 1,398,000, with a live heap of 239 MiB and no `OutOfMemoryError`. Refusals named each of the three
+`max_live_reservations` rules. After SIGKILL of all nodes it served again in 7 s, and refused with the same rules.
+
+**It was not free of elections.** A full collection took 0.4 s at about 400,000 reservations and 1 s at a million, and the longest 1.5 s. The first
+200 s had no election, and the last 85 s had 22. The slowest call took 1.8 s, and none was refused because of them. The limit stays,
+since a lower one would also lower each customer's share. A JVM was not measured.
+
+### Changed expectations in `f4813b8..1a78c78`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `FailoverTest`, isolated leader | Election within 400 ms instead of 650; resignation within 950 ms of the cut instead of 500 ms after the election | Stricter: the old bound reached 1,150 ms |
+| `FlowControlTest` | Only additions; its model keeps its defaults | As strict |
+| `FederationModel`, `Outcomes`, `DisruptionTest` | A write-off may answer `RELEASED` without a hold, and abandon a commit | A new behaviour, allowed only there, with its credit and events asserted |
+| `DisruptionTest`, reroutes in flight | Exactly 8 instead of exactly 64 | As strict |
+| `ConsoleIT`, `ConsoleAccuracyIT` | 413 at 300,000 bytes, since the limit is now 256 KiB; a disabled button instead of a click without effect | As strict |
+| `promises.py`, `RecoveryChecker`, `ManualLinksIT` | More checks | Stricter |
+
+### Wrong guesses
+
+- No domain served in the first rehearsal. With `--data-root`, only `cluster up` writes the initial state, and the script had started the nodes directly.
+- 1,080 retries got 422 in the second. All were the script's, which sent one extension's body under another's ID. `find_violations` does not
+  check statuses, hence the added check.
