@@ -13,7 +13,7 @@ import java.nio.file.StandardOpenOption;
 
 /** Creates the native image of the nodes with the distribution's script {@code compiler/compile}. */
 final class ImageCompiler {
-    /** The compilation takes about 20 CPU-minutes, so a smaller machine runs it only on request. */
+    /** The compilation takes about 30 CPU-minutes, so a smaller machine runs it only on request. */
     private static final int MIN_CORE_COUNT_FOR_AUTOMATIC_RUN = 16;
 
     private final Installation installation;
