@@ -73,6 +73,33 @@ On a slower host, ten further runs at 15,000/s had a p99 of 0.4 to 4.3 s, and la
 collections took 16 to 23 ms at the median and up to 184 ms. **So 15,000/s is at or just beyond the machine's capacity**: 25 cores for the nodes, or 1.7 ms per setup, and 2 for the generator.
 Of the nodes' time, the state threads have 68% in user mode and 16% in the kernel, and the stores 14%. No method has more than 3%.
 
+### The final runs
+
+`18c5017` against `92ab653`, alternating. p99 in ms; the peer is etcd, whose p99 at 3,000/s we kept only from the first round (127).
+
+| | Withheld cores | First burst | Kickoff | Cores | 10,000/s | 12,500/s | 15,000/s | After idling | Floor | Peer at 20,000/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `92ab653` | 3.3 | 878 | 310 | 16.3 | 2,068 | | | 105 | | 2,070 |
+| `18c5017` | 0.6 | 170 | 61 | 14.8 | 149 | 271 | 2,558 | 93 | 27.6 | |
+| `92ab653` | 0.3 | 190 | 61 | 21.8 | 2,212 | | | 84 | | 137 |
+| `18c5017` | 0.4 | 71 | 33 | 13.5 | 97 | 220 | 2,552 | 128 | 26.6 | |
+| `92ab653` | 0.2 | 196 | 72 | 22.1 | 2,222 | | | 78 | | 115 |
+| `18c5017` | 0.0 | 71 | 35 | 14.4 | 85 | 163 | 1,369 | 77 | 25.6 | |
+
+These bursts last 20 s, and need more cores than the bursts of 7 s above (11.4 to 13.5). The burst after idling did not improve, although the image has no warm-up. We have not found the cause.
+The first burst of every new `bench` process is also slower than its second, so the generator is a suspect.
+
+The other rows of docs/performance.md ran at `32004f8` (the same code: `flood-3x`, `burst`, `busy-machine`, outages), `ad7eda6` (the other overload scenarios), `1a78c78` (separate machines, the transit domain),
+`d987194` (faults) and `bbca1a5` (schedules).
+
+### On a starved machine
+
+At `ad7eda6`, on a host that withheld 15 cores, `chaos leader-kill --preset jelvane` failed, because its backlog did not drain within 90 s. With 16 withheld, `leader-pause` passed with a p99 of 4.1 s. With 4 withheld, `flood-10x`
+failed with two elections, `burst` took 2.2 times the ideal time with 2, and `flood-3x` did not end within the 170 s that we gave it. `bench-outage` rerouted its feeds in 4.3 and 9.8 s there.
+On a quiet host `busy-machine` had a p99 of 218 ms, and 183 ms with the JVMs' pacing and one entry in flight. So the tuning for the highest rate may cost something when processors are scarce. That is one run each.
+
+The transit domain had 37,400, 32,500 and 34,500 setups/s against 23,300, 17,600 and 22,600 for `92ab653`, on nine machines with up to 8% steal. With up to 16% it had 23,900 to 33,900.
+
 ## What could go further
 
 - Followers that keep a backlog would move a fifth of the CPU behind a burst, but slow a failover (cpu-per-setup.md).
