@@ -5,6 +5,7 @@ import random
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
+from acceptance.api import DomainClient
 from acceptance.change_workload import ChangeWorkload
 from acceptance.cluster import Cluster
 from acceptance.disruption_promises import Feeds, check_reports
@@ -16,7 +17,7 @@ from acceptance.operator_calls import (
     terminate_reservation,
     withdraw_outage,
 )
-from acceptance.times import HOUR_S, parse_time, wait_until
+from acceptance.times import DAY_S, HOUR_S, format_time, parse_time, wait_until
 from acceptance.topology import Json, list_links
 
 
@@ -44,6 +45,28 @@ class DisruptionWorkload(ChangeWorkload):
         for (domain_id, customer), events in self._feeds.items():
             events += read_events(self._cluster.domains[domain_id], customer, events[-1]["seq"] if events else 0)
         return self._feeds
+
+    def wait_for_reroute(self, route: Json) -> None:
+        """Waits until an outage has moved a feed off `route`, which must have a cheaper alternative."""
+        feeds: list[tuple[DomainClient, str]] = []
+
+        def add_feed_and_poll() -> bool:
+            documents = [origin.call_until_final("GET", request_id).body for origin, request_id in feeds]
+            if any(document.get("replaced_by", "").startswith("reroute-") for document in documents):
+                return True
+            # The operators may terminate a feed or fail its other path too, so each poll adds one on an empty day.
+            index = next(self._request_indexes)
+            start_s = self._first_start_s + (200 + index % 400) * DAY_S
+            body = self._create_body(random.Random(index), index) | route | {"start": format_time(start_s)}
+            origin = self._cluster.domains[body["source"].removeprefix("site-")]
+            self.requests[f"feed-{index}"] = (origin, body)
+            response = origin.call_until_final("PUT", f"feed-{index}", body)
+            if response.status == 201:
+                feeds.append((origin, f"feed-{index}"))
+                declare_outage(self._cluster, f"cut-{index}", response.body["path"][0], start_s, start_s + HOUR_S)
+            return False
+
+        wait_until("an outage has rerouted a feed", add_feed_and_poll)
 
     def _follow_feed(self, domain_id: str, customer: str) -> None:
         events = self._feeds[domain_id, customer]

@@ -19,6 +19,8 @@ TOPOLOGY = create_topology(
     [create_domain(name, 3, 1001 + index, 333_337 * (index + 1)) for index, name in enumerate(DOMAIN_IDS)],
     [create_link(a + b, a, b, a, 30_000) for a, b in ("ab", "bc", "cd", "da")],
 )
+# On full links only about two of the random reroutes are confirmed, and sometimes none. This route always has one.
+EXPENSIVE_ROUTE = {"source": "site-b", "destination": "site-d", "path": ["bc", "cd"]}
 
 
 class ChangeFaultTest(FaultTestCase):
@@ -44,6 +46,7 @@ class ChangeFaultTest(FaultTestCase):
                 with firewall.partition_nodes(self.cluster, list_nodes("a", "b"), list_nodes("c", "d"), False):
                     time.sleep(1.5)
                 self.workload.wait_for_confirmations(40)
+                self.workload.wait_for_reroute(EXPENSIVE_ROUTE)
             signal_nodes(self.cluster.nodes, SIGKILL)
             start_processes(self.cluster.nodes)
             self.workload.wait_for_confirmations(40)

@@ -186,3 +186,8 @@ since a lower one would also lower each customer's share. A JVM was not measured
 - No domain served in the first rehearsal. With `--data-root`, only `cluster up` writes the initial state, and the script had started the nodes directly.
 - 1,080 retries got 422 in the second. All were the script's, which sent one extension's body under another's ID. `find_violations` does not
   check statuses, hence the added check.
+
+## A coverage assertion that depended on chance
+
+`test_change_faults` requires a confirmed reroute among those that its random outages cause, and once had none. Six further runs had 0, 2, 2, 3, 4 and 3, because the links are full and a detour
+usually costs more. The assertion is unchanged. After each partition the test now also books a feed on a route with a cheaper alternative, declares an outage on it, and waits until it is replaced. Five runs then had 4 to 9.
