@@ -13,6 +13,8 @@ from acceptance.promises import list_by_outcome
 from acceptance.topologies import RING
 
 REDUNDANT_DOMAIN_IDS = ("n3", "n4", "n5", "n7")
+# The 4 s deadline, and the 4 s by which the delays of earlier faults extend it.
+MAX_DEADLINE_S = 8
 
 
 class FaultTest(FaultTestCase):
@@ -113,7 +115,7 @@ class FaultTest(FaultTestCase):
                 time.sleep(2)
                 self.workload.wait_for_confirmations()
             halves = list_nodes("n1", "n3", "n5"), list_nodes("n2", "n4", "n7")
-            for one_way, duration_s in ((True, 2), (False, 0.5), (False, 1.5), (False, LONG_FAULT_S)):
+            for one_way, duration_s in ((True, 2), (False, 0.5), (False, 1.5), (False, MAX_DEADLINE_S + 2)):
                 self.workload.wait_for_confirmations(5)
                 with firewall.partition_nodes(self.cluster, *halves, one_way):
                     time.sleep(duration_s)

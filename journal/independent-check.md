@@ -191,3 +191,6 @@ since a lower one would also lower each customer's share. A JVM was not measured
 
 `test_change_faults` requires a confirmed reroute among those that its random outages cause, and once had none. Six further runs had 0, 2, 2, 3, 4 and 3, because the links are full and a detour
 usually costs more. The assertion is unchanged. After each partition the test now also books a feed on a route with a cheaper alternative, declares an outage on it, and waits until it is replaced. Five runs then had 4 to 9.
+
+`test_partitions` requires an `unreachable` refusal from a partition of 6 s, which was 2 s longer than the deadline. Since `403b474` the partitions just before it extend the deadline to as much as 8 s, and one run had
+only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer.
