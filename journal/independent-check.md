@@ -193,4 +193,4 @@ since a lower one would also lower each customer's share. A JVM was not measured
 usually costs more. The assertion is unchanged. After each partition the test now also books a feed on a route with a cheaper alternative, declares an outage on it, and waits until it is replaced. Five runs then had 4 to 9.
 
 `test_partitions` requires an `unreachable` refusal from a partition of 6 s, which was 2 s longer than the deadline. Since `403b474` the partitions just before it extend the deadline to as much as 8 s, and one run had
-only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer.
+only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer. A reviewer noted that nothing then bounded the deadline, so `DeadlineTest` does.

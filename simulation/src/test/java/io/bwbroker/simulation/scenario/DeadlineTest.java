@@ -1,0 +1,43 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.SimulatedDomain;
+import org.junit.jupiter.api.Test;
+
+/** Without earlier delays, a request that makes no progress is refused after 4 s of simulated time. */
+class DeadlineTest {
+    private final Scenario scenario = Scenario.startChain();
+
+    @Test
+    void refusesOnASilentPath() {
+        scenario.dropTypes(Signal.Type.HOLD);
+
+        assertRefusedAtTheDeadline(Refusal.Reason.TIMEOUT);
+    }
+
+    @Test
+    void refusesAnUnreachableDestination() {
+        SimulatedDomain destination = scenario.federation.getDomain("d2");
+        for (int index = 0; index < destination.getNodeCount(); index++) {
+            destination.crash(index);
+        }
+
+        assertRefusedAtTheDeadline(Refusal.Reason.UNREACHABLE);
+    }
+
+    private void assertRefusedAtTheDeadline(Refusal.Reason expectedReason) {
+        ClientCall<Reservation> call = scenario.reserve("r", 1);
+        scenario.runForMs(3_700);
+        assertThat(call.isAnswered()).isFalse();
+
+        scenario.runForMs(600);
+
+        assertThat(call.isAnswered()).isTrue();
+        assertThat(call.getValue().getRefusal().getReason()).isEqualTo(expectedReason);
+    }
+}
