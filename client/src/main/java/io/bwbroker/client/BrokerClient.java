@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.Transport.HttpCall;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,11 +43,62 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Confirms all of {@code requestsById} or none, and returns the final outcome. */
     public Group reserveGroup(String groupId, Map<String, ReservationRequest> requestsById) {
-        List<ObjectNode> members = requestsById.entrySet().stream()
-                .map(member ->
-                        Json.MAPPER.<ObjectNode>valueToTree(member.getValue()).put("request_id", member.getKey()))
-                .toList();
-        return put(createGroupPath(groupId), Map.of("reservations", members), Group.class);
+        return reserveGroup(groupId, requestsById, Map.of());
+    }
+
+    /** Confirms all of {@code requestsById} and applies all of {@code revisionsByFeedId}, or changes nothing. */
+    public Group reserveGroup(
+            String groupId, Map<String, ReservationRequest> requestsById, Map<String, FeedRevision> revisionsByFeedId) {
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        requestsById.forEach((requestId, request) -> body.withArrayProperty("reservations")
+                .add(Json.MAPPER.<ObjectNode>valueToTree(request).put("request_id", requestId)));
+        revisionsByFeedId.forEach((feedId, revision) ->
+                body.withArrayProperty("revisions").add(revision.toJson().put("feed_id", feedId)));
+        return put(createGroupPath(groupId), body, Group.class);
+    }
+
+    /** Here and in the other feed calls, {@code feedId} may be the request ID of any confirmed reservation of the feed. */
+    public Optional<Feed> getFeed(String feedId) {
+        return find(createFeedPath(feedId), Feed.class);
+    }
+
+    /** Changes the whole feed or nothing. {@code revisionId} is the idempotency key, and is unique within the feed. */
+    public RevisionResult reviseFeed(String feedId, String revisionId, FeedRevision revision) {
+        return put(createRevisionPath(feedId, revisionId), revision, RevisionResult.class);
+    }
+
+    /** Returns the outcome of a revision, which may be pending, or nothing if the origin has no record of it. */
+    public Optional<RevisionResult> getRevision(String feedId, String revisionId) {
+        return find(createRevisionPath(feedId, revisionId), RevisionResult.class);
+    }
+
+    /** Returns the charges and credits of {@code revision} in sum, with the path of its first new reservation, if any. */
+    public Quote quoteRevision(String feedId, FeedRevision revision) {
+        return send(new HttpCall("POST", createFeedPath(feedId) + "/quotes", revision, true), Quote.class);
+    }
+
+    /** Releases every reservation of the feed, and returns once every domain has done so. */
+    public Feed releaseFeed(String feedId) {
+        return send(new HttpCall("DELETE", createFeedPath(feedId), null, true), Feed.class);
+    }
+
+    /** Returns the credits that releasing the feed would give now. */
+    public Refund getFeedRefund(String feedId) {
+        return send(HttpCall.get(createFeedPath(feedId) + "/refund"), Refund.class);
+    }
+
+    /** As {@link #listPage}. {@code filter} applies to the feed's own fields, and its {@code outcome} must be null. */
+    public FeedPage listFeedPage(ReservationFilter filter, @Nullable String after, int limit) {
+        return send(createListingCall("/v1/feeds", filter, after, limit), FeedPage.class);
+    }
+
+    /** Returns all matching feeds, released ones included. Pages are fetched as the stream is consumed. */
+    public Stream<Feed> listFeeds(ReservationFilter filter) {
+        return Stream.iterate(
+                        listFeedPage(filter, null, MAX_PAGE_SIZE),
+                        Objects::nonNull,
+                        page -> page.next() == null ? null : listFeedPage(filter, page.next(), MAX_PAGE_SIZE))
+                .flatMap(page -> page.feeds().stream());
     }
 
     public Optional<Group> getGroup(String groupId) {
@@ -94,16 +144,7 @@ public final class BrokerClient implements AutoCloseable {
 
     /** Returns up to {@code limit} reservations after the cursor {@code after}, which is null for the first page. */
     public ReservationPage listPage(ReservationFilter filter, @Nullable String after, int limit) {
-        StringBuilder path = new StringBuilder("/v1/reservations?limit=" + limit);
-        if (after != null) {
-            path.append("&after=").append(Transport.encode(after));
-        }
-        Json.MAPPER
-                .valueToTree(filter)
-                .properties()
-                .forEach(field -> path.append("&" + field.getKey() + "="
-                        + Transport.encode(field.getValue().asText())));
-        return send(HttpCall.get(path.toString()), ReservationPage.class);
+        return send(createListingCall("/v1/reservations", filter, after, limit), ReservationPage.class);
     }
 
     /** Returns all matching reservations. Pages are fetched as the stream is consumed. */
@@ -200,6 +241,28 @@ public final class BrokerClient implements AutoCloseable {
         return response.statusCode() == 404
                 ? Optional.empty()
                 : Optional.of(Json.read(transport.requireSuccess(response), responseType));
+    }
+
+    private static HttpCall createListingCall(
+            String collection, ReservationFilter filter, @Nullable String after, int limit) {
+        StringBuilder path = new StringBuilder(collection + "?limit=" + limit);
+        if (after != null) {
+            path.append("&after=").append(Transport.encode(after));
+        }
+        Json.MAPPER
+                .valueToTree(filter)
+                .properties()
+                .forEach(field -> path.append("&" + field.getKey() + "="
+                        + Transport.encode(field.getValue().asText())));
+        return HttpCall.get(path.toString());
+    }
+
+    private static String createRevisionPath(String feedId, String revisionId) {
+        return createFeedPath(feedId) + "/revisions/" + Transport.encode(revisionId);
+    }
+
+    private static String createFeedPath(String feedId) {
+        return "/v1/feeds/" + Transport.encode(feedId);
     }
 
     private static String createGroupPath(String groupId) {

@@ -1,7 +1,7 @@
 package io.bwbroker.client;
 
 /** The broker rejected the call, for example as invalid (400) or as a reuse of a request ID (422). */
-public final class RejectedException extends BrokerException {
+public sealed class RejectedException extends BrokerException permits WrittenOffException {
     private static final long serialVersionUID = 1;
 
     private final int statusCode;

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
  * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
+ * @param role {@code primary} or {@code backup}
  */
 public record Reservation(
         String reservationId,
@@ -50,7 +51,9 @@ public record Reservation(
         List<String> leftBehind,
         @Nullable String groupId,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
-        List<Disruption> disruptions) {
+        List<Disruption> disruptions,
+        String feedId,
+        @Nullable String role) {
 
     /** {@code type} is {@code outage}, which has {@code link} and {@code end}, or {@code termination}, which has {@code reason}. */
     public record Disruption(

@@ -23,7 +23,8 @@ public record ReservationRequest(
         @Nullable Boolean protectable,
         @Nullable String replaces,
         @Nullable Map<String, String> labels,
-        @Nullable Boolean alternatives) {
+        @Nullable Boolean alternatives,
+        @Nullable Integer reroutePercent) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -63,7 +64,8 @@ public record ReservationRequest(
                 protectable,
                 replaces,
                 labels,
-                true);
+                true,
+                reroutePercent);
     }
 
     /** Each setter takes null for "not set". */
@@ -82,6 +84,7 @@ public record ReservationRequest(
         private boolean protectable;
         private @Nullable String replaces;
         private @Nullable Map<String, String> labels;
+        private @Nullable Integer reroutePercent;
 
         private Builder() {}
 
@@ -139,6 +142,12 @@ public record ReservationRequest(
             return this;
         }
 
+        /** Lets an automatic reroute cost {@code reroutePercent} percent more than the booked price. */
+        public Builder reroutePercent(@Nullable Integer reroutePercent) {
+            this.reroutePercent = reroutePercent;
+            return this;
+        }
+
         /** Avoids the inter-domain links and transit domains of the reservation {@code requestId}. */
         public Builder diverseFrom(@Nullable String requestId) {
             this.diverseFrom = requestId;
@@ -173,7 +182,8 @@ public record ReservationRequest(
                     protectable ? true : null,
                     replaces,
                     labels,
-                    null);
+                    null,
+                    reroutePercent);
         }
     }
 }

@@ -119,8 +119,10 @@ final class Transport implements AutoCloseable {
     }
 
     RejectedException createRejection(HttpResponse<?> response) {
-        return new RejectedException(
-                response.statusCode(), "domain " + endpoint.id() + " answered " + describeProblem(response));
+        String message = "domain " + endpoint.id() + " answered " + describeProblem(response);
+        return response.statusCode() == WrittenOffException.STATUS_CODE
+                ? new WrittenOffException(message)
+                : new RejectedException(response.statusCode(), message);
     }
 
     @Override

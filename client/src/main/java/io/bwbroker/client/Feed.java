@@ -1,0 +1,51 @@
+package io.bwbroker.client;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a customer has asked to be carried, and the reservations that carry it now.
+ *
+ * @param backupSource null unless the backup has its own, as are {@code backupDestination} and {@code backupMbps}
+ * @param path the links that the customer has fixed for the primary; empty if the origin routes
+ * @param maxPriceMicros limits the price of each reservation of the feed
+ * @param state {@code scheduled}, {@code active}, {@code ended} or {@code released}
+ * @param health {@code ok}, {@code unprotected} or {@code impaired}
+ * @param netMicros all charges less all credits, those of released reservations included
+ * @param changedBy the ID of the customer's last request, revision or group that changed the feed; a reroute keeps it
+ * @param leftBehind the request IDs of those {@code reservations} that do not match the feed's sites, bandwidth or interval
+ * @param reservations those that are not released, by role and then by start
+ */
+public record Feed(
+        String feedId,
+        String origin,
+        String source,
+        String destination,
+        long mbps,
+        Instant start,
+        Instant end,
+        boolean backup,
+        @Nullable String backupSource,
+        @Nullable String backupDestination,
+        @Nullable Long backupMbps,
+        List<String> path,
+        @Nullable Long maxPriceMicros,
+        @Nullable Integer reroutePercent,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
+        String state,
+        String health,
+        long netMicros,
+        String changedBy,
+        List<String> leftBehind,
+        List<Reservation> reservations) {
+
+    @JsonIgnore
+    public boolean isReleased() {
+        return state.equals("released");
+    }
+}
