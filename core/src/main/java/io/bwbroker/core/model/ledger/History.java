@@ -21,11 +21,17 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a domain's records from a view of its store, on any thread. A visitor returns false to stop. */
 public record History(KeyValueView view) {
+    /** Bounds the work for one page. */
+    private static final int MAX_SCANNED_ROW_COUNT = 20_000;
+
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
+
     public void scanDecisions(long afterSeq, Predicate<Decision> visitor) {
         scanAfter(Table.DECISION, afterSeq, Decision.parser(), visitor);
     }
@@ -76,6 +82,80 @@ public record History(KeyValueView view) {
             });
         }
         return attemptsByReservationId.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns the next holds of committed, unreleased allocations that end after {@code endsAfterS} and pass {@code filter}. */
+    public Page<Hold> listLiveHolds(ByteString cursor, long endsAfterS, Predicate<Hold> filter, int maxCount) {
+        Page<Segment> page = listSegments(
+                cursor, hold -> hold.getAllocation().getEndS() > endsAfterS && filter.test(hold), maxCount);
+        return new Page<>(
+                page.rows().stream()
+                        .filter(segment -> !segment.hasReleasedAtS() && !segment.getAllocationFreed())
+                        .map(Segment::getHold)
+                        .toList(),
+                page.nextCursor());
+    }
+
+    /** Returns the holds of the committed, unreleased allocations of {@code reservationId} that end after {@code endsAfterS}. */
+    public List<Hold> findLiveHolds(String reservationId, long endsAfterS) {
+        List<Hold> holds = new ArrayList<>();
+        listAttempts(
+                listAllocations(
+                        endsAfterS, allocation -> allocation.getReservationId().equals(reservationId)),
+                holds::add);
+        return holds;
+    }
+
+    /** Returns the next segments of committed attempts, released or not, whose hold passes {@code filter}. */
+    public Page<Segment> listSegments(ByteString cursor, Predicate<Hold> filter, int maxCount) {
+        List<Segment> segments = new ArrayList<>();
+        return new Page<>(
+                segments, scanSegments(cursor, filter, segment -> segments.add(segment) && segments.size() < maxCount));
+    }
+
+    /** As {@link #listSegments}, for a page that ends with the segment for which {@code visitor} returns false. Returns the next cursor. */
+    public @Nullable ByteString scanSegments(ByteString cursor, Predicate<Hold> filter, Predicate<Segment> visitor) {
+        @Nullable ByteString[] nextCursor = {null};
+        int[] rowCount = {0};
+        view.scan(
+                cursor.isEmpty() ? Table.SEGMENT.getFirstKey() : cursor,
+                Table.SEGMENT.getEndKey(),
+                Segment.parser(),
+                segment -> {
+                    // A tombstone does not contain its key, so no page ends at one.
+                    if (segment.hasHold()
+                            && ((filter.test(segment.getHold()) && !visitor.test(segment))
+                                    || ++rowCount[0] >= MAX_SCANNED_ROW_COUNT)) {
+                        nextCursor[0] = Table.SEGMENT
+                                .createKey(segment.getHold().getAttempt())
+                                .concat(ZERO_BYTE);
+                    }
+                    return nextCursor[0] == null;
+                });
+        return nextCursor[0];
+    }
+
+    public @Nullable Segment findSegment(ByteString attempt) {
+        return view.get(Table.SEGMENT.createKey(attempt), Segment.parser());
+    }
+
+    /** Returns the unresolved holds. */
+    public List<Hold> listHolds() {
+        return listRows(Table.HOLD, Hold.parser());
+    }
+
+    /** Returns the next rows of {@code table}. {@code getKey} returns the whole store key of a row. */
+    public <T extends MessageLite> Page<T> listPage(
+            Table table, Parser<T> parser, Function<T, ByteString> getKey, ByteString cursor, int maxCount) {
+        List<T> rows = new ArrayList<>();
+        view.scan(
+                cursor.isEmpty() ? table.getFirstKey() : cursor,
+                table.getEndKey(),
+                parser,
+                row -> rows.add(row) && rows.size() < maxCount);
+        return new Page<>(
+                rows,
+                rows.size() < maxCount ? null : getKey.apply(rows.getLast()).concat(ZERO_BYTE));
     }
 
     public @Nullable Termination findTermination(String reservationId) {
