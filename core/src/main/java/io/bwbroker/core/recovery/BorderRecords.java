@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
@@ -17,7 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Shows a segment to a neighbour, and verifies what a neighbour shows. It is immutable, so any thread may use it. */
+/** Shows a segment to a neighbour, and verifies what a neighbour shows. */
+@Immutable
 record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) {
     BorderRecords(String domainId, StateHeader header) {
         this(domainId, new OfferSigner(header), new ReceiptSealer(header));
@@ -60,11 +62,11 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             return verifyVote(local.withContext(record.getContext()), record, receipts);
         }
         if (neighbourId.equals(local.getDownstreamDomain()) && offers.size() == downstreamCount) {
-            for (int i = 0; i < receipts.size(); i++) {
-                CommitReceipt receipt = sealer.decryptCommit(receipts.get(i));
-                if (receipt != null
-                        && sealer.isCommitReceipt(
-                                receipts.get(i), computeMac(local, receipt.getOffer(), offers), receipt)) {
+            // This domain's receipt is normally at its index in the path.
+            for (int count = 0; count < receipts.size(); count++) {
+                int i = Math.floorMod(local.index() - count, receipts.size());
+                CommitReceipt receipt = sealer.openCommit(local.key(), offers, receipts.get(i));
+                if (receipt != null) {
                     return addRelease(local, receipt, offers, receipts.subList(0, i + 1), record, true);
                 }
             }
@@ -73,20 +75,20 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {
-        return sealer.sealCommit(computeMac(local, receipt.getOffer(), downstreamOffers), receipt);
+        return sealer.sealCommit(local.key(), downstreamOffers, receipt);
     }
 
     private @Nullable VerifiedRecord verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts) {
         Offer offer = record.getOffers(0).toBuilder().clearMac().build();
         List<Offer> downstreamOffers = record.getOffersList().subList(1, record.getOffersCount());
-        long mac = computeMac(local, offer, downstreamOffers);
+        long mac = signer.computeMac(local.key(), offer, downstreamOffers);
         if (mac != record.getOffers(0).getMac()) {
             return null;
         }
         CommitReceipt receipt = CommitReceipt.newBuilder().setOffer(offer).build();
         List<ByteString> commitReceipts = new ArrayList<>(receipts);
         if (!local.isLast()) {
-            commitReceipts.add(sealer.sealCommit(mac, receipt));
+            commitReceipts.add(sealCommit(local, receipt, downstreamOffers));
         }
         return addRelease(local, receipt, downstreamOffers, commitReceipts, record, false);
     }
@@ -137,10 +139,5 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 extraCreditsMicros,
                 releaseReceipts,
                 ownRelease);
-    }
-
-    private long computeMac(LocalAttempt local, Offer offer, List<Offer> downstreamOffers) {
-        return signer.computeMac(
-                Hold.newBuilder().setAttempt(local.key()).setOffer(offer).build(), downstreamOffers);
     }
 }

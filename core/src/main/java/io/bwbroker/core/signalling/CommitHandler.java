@@ -47,7 +47,8 @@ record CommitHandler(
             List<ByteString> upstreamReceipts,
             LogRecord.Builder record) {
         releases.freeReplacedAllocations(participation.hold);
-        participation.receipts = addOwnReceipt(participation, offers.getFirst().getMac(), upstreamReceipts, record);
+        participation.receipts =
+                addOwnReceipt(participation, offers.subList(1, offers.size()), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
@@ -110,7 +111,10 @@ record CommitHandler(
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */
     private List<ByteString> addOwnReceipt(
-            Participation participation, long offerMac, List<ByteString> upstreamReceipts, LogRecord.Builder record) {
+            Participation participation,
+            List<Offer> downstreamOffers,
+            List<ByteString> upstreamReceipts,
+            LogRecord.Builder record) {
         if (participation.local.isLast()) {
             return upstreamReceipts;
         }
@@ -119,7 +123,7 @@ record CommitHandler(
         receipts.add(commitReceipts.createReceipt(
                 participation.local,
                 participation.hold,
-                offerMac,
+                downstreamOffers,
                 record.hasReservation() ? record.getReservation() : null));
         return receipts;
     }

@@ -10,15 +10,18 @@ import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupReceipt;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the receipts from which this domain can rebuild a commit. */
 record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
     /** {@code reservation} is null unless this domain is the origin. */
-    ByteString createReceipt(LocalAttempt local, Hold hold, long offerMac, @Nullable Reservation reservation) {
-        return sealer.sealCommit(offerMac, createContent(local, hold, reservation));
+    ByteString createReceipt(
+            LocalAttempt local, Hold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
+        return sealer.sealCommit(local.key(), downstreamOffers, createContent(local, hold, reservation));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.proto.AttemptContext;
@@ -89,6 +90,8 @@ public final class ReplacementProofs {
     }
 
     private static long computeProof(long offerMac, ByteString attempt) {
-        return new SipHasher(offerMac, ~offerMac).reset().putBytes(attempt).computeHash();
+        return Hashing.sipHash24(offerMac, ~offerMac)
+                .hashBytes(attempt.toByteArray())
+                .asLong();
     }
 }
