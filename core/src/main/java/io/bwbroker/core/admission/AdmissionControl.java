@@ -188,7 +188,10 @@ public final class AdmissionControl {
     private Refusal refuseForCapacity(
             LocalAttempt local, Allocation allocation, String linkId, List<Allocation> replaced) {
         // The detail crosses domains, so it does not reveal the capacity or the load.
-        String detail = "committed reservations leave less than " + allocation.getMbps() + " Mbps on " + linkId;
+        String cause = getRoom(linkId, replaced).isLimitedByWindow(allocation)
+                ? "an outage or maintenance leaves"
+                : "committed reservations leave";
+        String detail = cause + " less than " + allocation.getMbps() + " Mbps on " + linkId;
         Refusal.Builder refusal =
                 local.createRefusal(Refusal.Reason.CAPACITY, detail).setLink(linkId);
         return local.context().getWantsAlternatives()

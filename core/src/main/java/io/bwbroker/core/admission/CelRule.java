@@ -100,6 +100,12 @@ final class CelRule {
         return source.estimateCost(domainCount, limit);
     }
 
+    /** Returns a description of a literal on which the rule's evaluation fails, or null. */
+    @Nullable
+    String findInvalidLiteral() {
+        return CelLiterals.findInvalidLiteral(CEL, source.ast);
+    }
+
     boolean readsPath() {
         return variables.contains("domains") || variables.contains("links");
     }

@@ -9,6 +9,7 @@ import io.bwbroker.proto.AdmissionRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A domain's compiled admission rules, which share one budget of {@link CelCost} units per request. */
@@ -28,10 +29,18 @@ public final class RuleSet {
     /** The first rule that is invalid or too expensive. It refuses every request, so later rules are irrelevant. */
     private final @Nullable Violation invalidRule;
 
+    /** Only new terms are rejected for it: a stored rule still admits the requests that do not reach the literal. */
+    private final @Nullable String invalidLiteral;
+
     private final int maxDomainCount;
 
     private RuleSet(List<AdmissionRule> sources) {
         invalidRule = addRules(sources);
+        invalidLiteral = rules.stream()
+                .flatMap(rule -> Stream.ofNullable(rule.findInvalidLiteral())
+                        .map(problem -> "rule " + rule.getName() + " is invalid: " + problem))
+                .findFirst()
+                .orElse(null);
         int domainCount = GUARANTEED_DOMAIN_COUNT;
         while (domainCount < Limits.MAX_PATH_DOMAINS && estimateCost(domainCount + 1) <= MAX_COST) {
             domainCount++;
@@ -48,10 +57,13 @@ public final class RuleSet {
         return admission.getRulesCount() == 0 || COMPILED_SETS.getIfPresent(admission) != null;
     }
 
-    /** Throws {@link InvalidInputException} unless every rule is well typed, boolean and within the budget. */
+    /** Throws {@link InvalidInputException} unless every rule is well typed, boolean, within the budget, and has valid literals. */
     public void checkValid() {
         if (invalidRule != null) {
             throw new InvalidInputException("admission.rules", "rule " + invalidRule.rule + " " + invalidRule.detail);
+        }
+        if (invalidLiteral != null) {
+            throw new InvalidInputException("admission.rules", invalidLiteral);
         }
     }
 

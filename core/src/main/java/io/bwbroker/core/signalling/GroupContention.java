@@ -26,7 +26,7 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
                 .findFirst()
                 .map(linkId -> local.createRefusal(
                                 Refusal.Reason.CAPACITY,
-                                "committed reservations and the rest of the group leave less than "
+                                "the rest of the group leaves less than "
                                         + verdict.allocation().getMbps() + " Mbps on " + linkId)
                         .setLink(linkId)
                         .setRule(Limits.GROUP_RULE)

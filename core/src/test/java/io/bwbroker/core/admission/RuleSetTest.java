@@ -12,6 +12,7 @@ import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -67,6 +68,38 @@ class RuleSetTest {
             assertThat(rules.findViolation(createAttempt(3)))
                     .isEqualTo(new Violation("r1", "is invalid or too expensive to evaluate", Set.of()));
         }
+    }
+
+    @Test
+    void rejectsLiteralsOnWhichAFunctionFails() {
+        Map.of(
+                        "start.getHours('Europe/Madird') >= 6",
+                        "\"Europe/Madird\" in getHours() is not an IANA time zone",
+                        "end.getDayOfWeek(mbps > 5 ? 'UTC' : 'Mars') > 0",
+                        "\"Mars\" in getDayOfWeek()",
+                        "start.getHours({'d0': 'UTC', 'd1': '+25:00'}[origin]) > 0",
+                        "\"+25:00\" in getHours()",
+                        "['UTC', 'Asia/Tokio'].all(zone, start.getHours(zone) > 0)",
+                        "\"Asia/Tokio\" in getHours()",
+                        "end - start < duration('6 hours')",
+                        "\"6 hours\" in duration()",
+                        "start > timestamp('2027-03-06')",
+                        "\"2027-03-06\" in timestamp()",
+                        "source.matches('*a')",
+                        "\"*a\" in matches()")
+                .forEach((expression, expected) -> assertThatThrownBy(
+                                compileRules(List.of(expression))::checkValid, expression)
+                        .isInstanceOf(InvalidInputException.class)
+                        .hasMessageContaining("rule r0 is invalid: " + expected));
+        compileRules(List.of("start.getHours('-08:00') >= 0 && start > timestamp('2027-03-06T00:00:00Z')"))
+                .checkValid();
+    }
+
+    @Test
+    void storedRuleWithAnInvalidLiteralAdmitsWhatDoesNotReachIt() {
+        assertThat(compileRules(List.of("mbps <= 8000 || start.getHours('Europe/Madird') >= 6"))
+                        .findViolation(createAttempt(3)))
+                .isNull();
     }
 
     @Test

@@ -15,6 +15,9 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
+import io.bwbroker.proto.MaintenanceWindow;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -67,6 +70,40 @@ class BrokerTest {
                 .extracting(Hop::getAdmitted, Hop::hasChargeMicros)
                 .containsExactly(tuple(true, false), tuple(true, false), tuple(false, false));
         assertThat(federation.getBroker("c").getLocalView().listHolds()).isEmpty();
+    }
+
+    @Test
+    void namesAnOutageOrMaintenanceAsTheCauseOfARefusal() {
+        reserve("first", createRequest(60_000).setDestination("other-a"));
+        ConfigChange window = ConfigChange.newBuilder()
+                .setPutMaintenanceWindow(MaintenanceWindow.newBuilder()
+                        .setId("w")
+                        .setLink("site-a")
+                        .setStartS(START_S)
+                        .setEndS(START_S + 600)
+                        .setCapacityMbps(70_000))
+                .build();
+        federation.<DomainConfig>call(callback -> federation.getBroker("a").changeConfig("operator", window, callback));
+        assertThat(reserve("second", createRequest(20_000).setDestination("other-a"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("an outage or maintenance leaves less than 20000 Mbps on site-a");
+        assertThat(reserve("third", createRequest(50_000).setDestination("other-a"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("committed reservations leave less than 50000 Mbps on site-a");
+
+        Outage outage = Outage.newBuilder()
+                .setId("o")
+                .setLink("site-a")
+                .setStartS(START_S + 600)
+                .setEndS(START_S + 1200)
+                .build();
+        federation.<OutageStatus>call(callback -> federation.getBroker("a").putOutage("operator", outage, callback));
+        assertThat(reserve("fourth", createRequest(50_000).setDestination("other-a"))
+                        .getRefusal()
+                        .getDetail())
+                .isEqualTo("an outage or maintenance leaves less than 50000 Mbps on site-a");
     }
 
     @Test

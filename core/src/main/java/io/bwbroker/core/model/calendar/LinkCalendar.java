@@ -41,6 +41,16 @@ public final class LinkCalendar {
         return getRemainingMbps(committed, startS, endS);
     }
 
+    /** As {@link #getUncommittedMbps}, as if the link had no outage and no maintenance window. */
+    long getNominalUncommittedMbps(long startS, long endS) {
+        return capacityMbps - committed.getPeak(startS, endS);
+    }
+
+    /** Returns whether an outage or a maintenance window in the interval lowers the capacity from {@code mbps} or more to less. */
+    boolean isReducedBelow(long startS, long endS, long mbps) {
+        return mbps <= capacityMbps && getRemainingMbps(new Calendar(), startS, endS) < mbps;
+    }
+
     /** Returns the least capacity that committed reservations and holds leave in the interval. */
     public long getFreeMbps(long startS, long endS) {
         return getRemainingMbps(total, startS, endS);

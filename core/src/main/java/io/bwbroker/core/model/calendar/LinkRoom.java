@@ -30,6 +30,13 @@ public final class LinkRoom {
         return getMinimumMbps(calendar::getUncommittedMbps, startS, endS);
     }
 
+    /** Returns whether an outage or a maintenance window is the reason why {@code request}, which does not fit, is refused. */
+    public boolean isLimitedByWindow(Allocation request) {
+        return calendar.isReducedBelow(request.getStartS(), request.getEndS(), request.getMbps())
+                || getMinimumMbps(calendar::getNominalUncommittedMbps, request.getStartS(), request.getEndS())
+                        >= request.getMbps();
+    }
+
     /** Returns bounds on what committed reservations leave room for instead of {@code request}, which does not fit. */
     public Alternatives findAlternatives(Allocation request, long minStartS) {
         Alternatives.Builder alternatives = Alternatives.newBuilder();
