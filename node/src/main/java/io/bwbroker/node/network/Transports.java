@@ -24,6 +24,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
 
 /** Creates a node's sockets, on epoll where it is available and on NIO elsewhere. */
 public final class Transports {
@@ -90,6 +91,13 @@ public final class Transports {
         return channel instanceof EpollSocketChannel epollChannel
                 && channel.isOpen()
                 && epollChannel.tcpInfo().lastAckRecv() < periodMs;
+    }
+
+    /** Returns TCP's smoothed round-trip time. It is always 0 on NIO. */
+    public static long getRoundTripMs(Channel channel) {
+        return channel instanceof EpollSocketChannel epollChannel && channel.isOpen()
+                ? TimeUnit.MICROSECONDS.toMillis(epollChannel.tcpInfo().rtt())
+                : 0;
     }
 
     /** Returns whether data is unacknowledged, and no acknowledgement has arrived for {@code periodMs}. It is always false on NIO. */

@@ -67,6 +67,11 @@ final class GroupConnections implements GroupTransport {
         return connection == null ? 0 : Transports.getRetransmitCount(connection.getChannel());
     }
 
+    long getRoundTripMs(int memberIndex) {
+        PeerConnection connection = findConnection(memberIndex);
+        return connection == null ? 0 : Transports.getRoundTripMs(connection.getChannel());
+    }
+
     boolean isAckOverdue(int memberIndex, long periodMs) {
         PeerConnection connection = findConnection(memberIndex);
         return connection != null && Transports.isAckOverdue(connection.getChannel(), periodMs);

@@ -34,6 +34,11 @@ record PeerProbe(GroupConnections group, NeighbourSessions neighbours) implement
     }
 
     @Override
+    public long getRoundTripMs(int memberIndex) {
+        return group.getRoundTripMs(memberIndex);
+    }
+
+    @Override
     public boolean isAckOverdue(int memberIndex, long periodMs) {
         return group.isAckOverdue(memberIndex, periodMs);
     }

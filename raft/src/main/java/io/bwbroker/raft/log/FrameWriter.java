@@ -111,7 +111,7 @@ final class FrameWriter implements AutoCloseable {
         }
     }
 
-    private synchronized @Nullable Frame sealFrame() {
+    private synchronized @Nullable Frame closeFrame() {
         if (parts.isEmpty()) {
             return null;
         }
@@ -127,7 +127,7 @@ final class FrameWriter implements AutoCloseable {
         writeLock.lock();
         try {
             failureLatch.throwIfFailed();
-            Frame frame = sealFrame();
+            Frame frame = closeFrame();
             if (frame == null) {
                 return false;
             }

@@ -109,7 +109,7 @@ final class SegmentDirectory implements AutoCloseable {
                         .array());
     }
 
-    /** Returns the position of the frame at which recovery starts. */
+    /** Returns the position of the frame at which loading starts. */
     long getStartPosition() {
         return startPosition;
     }
@@ -156,7 +156,7 @@ final class SegmentDirectory implements AutoCloseable {
         endPosition = segment.endPosition();
     }
 
-    /** Moves the start of recovery to the frame at {@code position}, and recycles or deletes the segments before it. */
+    /** Moves the start of loading to the frame at {@code position}, and recycles or deletes the segments before it. */
     void releaseBefore(long position) throws IOException {
         if (position <= startPosition) {
             return;

@@ -75,18 +75,18 @@ public final class SegmentedRaftLog implements DurableRaftLog {
     }
 
     private SegmentedRaftLog(SegmentDirectory directory, Executor stateThread, LogOptions options) throws IOException {
-        LogRecovery.Result recovered = LogRecovery.recoverLog(directory, new BatchIndex(options.cacheBytes()));
+        LogLoader.Result loaded = LogLoader.loadLog(directory, new BatchIndex(options.cacheBytes()));
         if (directory.getEndPosition() == 0) {
             directory.addSegment(() -> {});
         }
         this.directory = directory;
-        index = recovered.index();
-        checkpoint = recovered.checkpoint();
+        index = loaded.index();
+        checkpoint = loaded.checkpoint();
         highWatermark = startOffset();
 
         reader = new BatchReader(index, directory);
         failureLatch = new FailureLatch(stateThread);
-        writer = new FrameWriter(directory, recovered.nextFramePosition(), getEndOffset(), failureLatch, stateThread);
+        writer = new FrameWriter(directory, loaded.nextFramePosition(), getEndOffset(), failureLatch, stateThread);
         // Completes the installation of a snapshot that was fetched just before a crash.
         truncateToLatestSnapshot();
     }

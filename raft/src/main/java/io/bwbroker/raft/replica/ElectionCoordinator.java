@@ -124,7 +124,7 @@ final class ElectionCoordinator {
     /** Handles a vote request. {@code senderDiskLost} may be true before the sender itself knows. */
     void handleVoteRequest(int senderIndex, Request request, boolean senderDiskLost) {
         heldPreVotes.remove(senderIndex);
-        if (senderDiskLost && (guard.excludesRecoveringMembers() || guard.isRecovering())) {
+        if (senderDiskLost && (guard.excludesResyncingMembers() || guard.isResyncing())) {
             refuseVoteRequest(senderIndex, request);
         } else if (isPreVote(request.data())
                 && quorum.isFollower()

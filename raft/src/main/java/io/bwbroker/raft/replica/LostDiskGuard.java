@@ -12,13 +12,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that this member's disk is empty or older than it was, and remembers that until the member has recovered.
+ * Detects that this member's disk is empty or older than it was, and remembers that until the member has resynced.
  *
  * <p>Every message carries the sender's record of every member's {@link Progress}. A member that finds a record of
  * itself ahead of its disk has lost data. Because it checks a message's records before the message's content, it
  * compares with a peer before it exchanges votes with that peer.
  *
- * <p>No peer need have such a record, so a member also checks its {@link DiskSeal} when it starts. Local evidence cannot
+ * <p>No peer need have such a record, so a member also checks its {@link RollbackEvidence} when it starts. Local evidence cannot
  * tell an old copy from a moved directory, so it makes the disk only {@link DiskState#UNVERIFIED}.
  */
 final class LostDiskGuard {
@@ -37,14 +37,15 @@ final class LostDiskGuard {
     private final ReplicaClock clock;
     private final VersionedMetadata metadata;
     private final ElectionStore electionStore;
-    private final DiskSeal seal;
+    private final RollbackEvidence rollbackEvidence;
     private final EntryApplier applier;
     private final Progress[] records;
     private final List<Progress> recordList;
     private DiskState state = DiskState.COMPLETE;
-    private DiskSeal.Content sealed = new DiskSeal.Content(Progress.INITIAL, LogPosition.START);
+    private RollbackEvidence.Content recordedContent =
+            new RollbackEvidence.Content(Progress.INITIAL, LogPosition.START);
     /** The offset after a new entry that a majority committed without this member, or 0 if none is known. */
-    private long recoveryOffset;
+    private long resyncOffset;
 
     private boolean recordsChanged;
     private long lastWriteMs;
@@ -56,9 +57,9 @@ final class LostDiskGuard {
             ReplicaClock clock,
             VersionedMetadata metadata,
             ElectionStore electionStore,
-            DiskSeal seal,
+            RollbackEvidence rollbackEvidence,
             EntryApplier applier) {
-        this.seal = seal;
+        this.rollbackEvidence = rollbackEvidence;
         this.applier = applier;
         this.environment = environment;
         this.options = options;
@@ -71,12 +72,12 @@ final class LostDiskGuard {
 
         ByteBuffer guardState = metadata.readValue(GUARD_NAME);
         if (guardState == null) {
-            beginRecovery("the data directory is empty");
+            beginResync("the data directory is empty");
         } else {
             state = DiskState.fromCode(guardState.get());
             records[environment.localIndex()] = Progress.readFrom(guardState);
         }
-        checkSeal();
+        checkRollbackEvidence();
         ByteBuffer storedRecords = metadata.readValue(RECORDS_NAME);
         if (storedRecords == null) {
             storedRecords = metadata.readValue(PROGRESS_NAME);
@@ -96,22 +97,23 @@ final class LostDiskGuard {
         }
     }
 
-    private void checkSeal() {
-        String evidence = seal.getCopyEvidence();
-        DiskSeal.Content content = seal.readContent();
+    private void checkRollbackEvidence() {
+        String evidence = rollbackEvidence.getCopyEvidence();
+        RollbackEvidence.Content content = rollbackEvidence.readContent();
         if (content != null) {
             applier.recordCommit(content.committed());
             if (updateLocalRecord().isBehind(content.progress())) {
-                evidence = "the disk holds " + updateLocalRecord() + ", but the seal recorded " + content.progress();
+                evidence = "the disk holds " + updateLocalRecord() + ", but the progress file recorded "
+                        + content.progress();
             }
         }
         // In a smaller group every election is unanimous anyway.
-        if (evidence != null && state == DiskState.COMPLETE && excludesRecoveringMembers()) {
+        if (evidence != null && state == DiskState.COMPLETE && excludesResyncingMembers()) {
             LOGGER.warn("Waiting for a leader or for all members, because the data may be an old copy: {}", evidence);
             state = DiskState.UNVERIFIED;
             saveGuardState();
         }
-        seal.renew();
+        rollbackEvidence.renew();
     }
 
     /** Marks the disk of a member of a new group as complete. */
@@ -129,7 +131,7 @@ final class LostDiskGuard {
         return state;
     }
 
-    boolean isRecovering() {
+    boolean isResyncing() {
         return state != DiskState.COMPLETE;
     }
 
@@ -137,12 +139,12 @@ final class LostDiskGuard {
      * Returns whether a member that lost its disk is excluded from elections and commits. In a group of two it need not
      * be: the other member holds every committed entry, and votes only for a log that is as complete as its own.
      */
-    boolean excludesRecoveringMembers() {
+    boolean excludesResyncingMembers() {
         return records.length > 2;
     }
 
     boolean isExcluded() {
-        return state == DiskState.LOST && excludesRecoveringMembers();
+        return state == DiskState.LOST && excludesResyncingMembers();
     }
 
     Progress getRecord(int memberIndex) {
@@ -151,11 +153,11 @@ final class LostDiskGuard {
 
     /** Returns a view of the records, with the local one up to date. Encode it at once. */
     List<Progress> getRecords() {
-        updateSeal();
+        updateRollbackEvidence();
         return recordList;
     }
 
-    /** Adopts the records that {@code senderIndex} holds, and begins recovery if they show a local loss. */
+    /** Adopts the records that {@code senderIndex} holds, and begins a resync if they show a local loss. */
     void mergeRecords(int senderIndex, List<Progress> senderRecords) {
         Progress local = updateLocalRecord();
         for (int index = 0; index < records.length; index++) {
@@ -163,21 +165,21 @@ final class LostDiskGuard {
         }
         Progress recorded = senderRecords.get(environment.localIndex());
         if (local.isBehind(recorded)) {
-            beginRecovery("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
+            beginResync("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
         }
     }
 
     /**
-     * Stops this member from voting until it has recovered.
+     * Stops this member from voting until it has resynced.
      *
      * @throws CorruptDataException if the group has no other member
      */
-    void beginRecovery(String cause) {
+    void beginResync(String cause) {
         if (records.length == 1) {
             throw new CorruptDataException(
-                    "replicated state is lost, and a single-node domain has no peer to recover it from: " + cause);
+                    "replicated state is lost, and a single-node domain has no peer to copy it from: " + cause);
         }
-        LOGGER.warn("Recovering from a lost disk: {}", cause);
+        LOGGER.warn("Resyncing after a lost disk: {}", cause);
         state = DiskState.LOST;
         saveGuardState();
     }
@@ -187,20 +189,20 @@ final class LostDiskGuard {
         writeGuardState(metadata, state, updateLocalRecord());
     }
 
-    /** Accepts a {@link MessageHeader#recoveryOffset}, or the offset at which this member gained leadership. */
-    void offerRecoveryOffset(long offset) {
-        if (isRecovering() && recoveryOffset == 0) {
-            recoveryOffset = offset;
+    /** Accepts a {@link MessageHeader#resyncOffset}, or the offset at which this member gained leadership. */
+    void offerResyncOffset(long offset) {
+        if (isResyncing() && resyncOffset == 0) {
+            resyncOffset = offset;
         }
     }
 
-    /** Ends recovery when it is complete, and persists changed records. Returns the delay until more work is due. */
+    /** Ends the resync when it is complete, and persists changed records. Returns the delay until more work is due. */
     long poll() {
         long appliedOffset = applier.getPosition().offset();
-        if (isRecovering() && recoveryOffset > 0 && appliedOffset >= recoveryOffset) {
-            LOGGER.info("Recovered from diskState={} at offset={}", state, appliedOffset);
+        if (isResyncing() && resyncOffset > 0 && appliedOffset >= resyncOffset) {
+            LOGGER.info("Resynced from diskState={} at offset={}", state, appliedOffset);
             state = DiskState.COMPLETE;
-            recoveryOffset = 0;
+            resyncOffset = 0;
             saveGuardState();
         }
         if (pendingWrite != null && pendingWrite.isDone()) {
@@ -215,7 +217,7 @@ final class LostDiskGuard {
             return delayMs > 0 ? delayMs : WRITE_CHECK_INTERVAL_MS;
         }
         List<Progress> snapshot = List.of(records);
-        LogPosition committed = sealed.committed();
+        LogPosition committed = recordedContent.committed();
         recordsChanged = false;
         lastWriteMs = clock.getElapsedMs();
         pendingWrite = CompletableFuture.runAsync(() -> writeRecords(committed, snapshot), environment.worker());
@@ -239,15 +241,16 @@ final class LostDiskGuard {
         });
     }
 
-    /** Precedes every message and ends every poll, so that the seal holds whatever was acknowledged or applied. */
-    void updateSeal() {
+    /** Precedes every message and ends every poll, so that the evidence covers whatever was acknowledged or applied. */
+    void updateRollbackEvidence() {
         Progress progress = updateLocalRecord();
         LogPosition committed = applier.getCommittedPosition();
-        boolean commitChanged = committed.offset() != sealed.committed().offset();
-        if (commitChanged || sealed.progress().isBehind(progress)) {
+        boolean commitChanged =
+                committed.offset() != recordedContent.committed().offset();
+        if (commitChanged || recordedContent.progress().isBehind(progress)) {
             recordsChanged |= commitChanged;
-            sealed = new DiskSeal.Content(progress, committed);
-            seal.writeContent(sealed);
+            recordedContent = new RollbackEvidence.Content(progress, committed);
+            rollbackEvidence.writeContent(recordedContent);
         }
     }
 

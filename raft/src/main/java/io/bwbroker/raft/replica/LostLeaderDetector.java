@@ -17,7 +17,7 @@ final class LostLeaderDetector {
     private final MemberLinks links;
     private final long probeDelayMs;
     /** By default more than twice the 40 ms for which Linux delays an acknowledgement. */
-    private final long ackTimeoutMs;
+    private final long minAckTimeoutMs;
 
     /** The time of the leader's last message when the latest probe was sent. */
     private long probedReceiveMs;
@@ -36,7 +36,7 @@ final class LostLeaderDetector {
         this.engine = engine;
         this.links = links;
         probeDelayMs = Math.max(options.heartbeatIntervalMs() * 9L / 8, options.fetchTimeoutMs() * 2L / 5);
-        ackTimeoutMs = options.fetchTimeoutMs() / 5;
+        minAckTimeoutMs = options.fetchTimeoutMs() / 5;
     }
 
     /** Returns the delay until more work is due. */
@@ -53,7 +53,7 @@ final class LostLeaderDetector {
             }
             probedReceiveMs = receiveMs;
             probeElapsedMs = clock.getElapsedMs();
-            ackDeadlineMs = nowMs + ackTimeoutMs;
+            ackDeadlineMs = nowMs + Math.max(minAckTimeoutMs, 2 * probe.getRoundTripMs(leaderIndex));
             links.sendMessage(leaderIndex, new GroupMessage.Heartbeat());
         }
         if (nowMs < ackDeadlineMs) {

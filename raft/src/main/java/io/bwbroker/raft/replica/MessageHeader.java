@@ -12,7 +12,7 @@ import java.util.List;
  * @param diskState the state of the sender's disk
  * @param electable whether the sender may become leader
  * @param highWatermark the end of the committed log, or -1 if the sender does not know it
- * @param recoveryOffset the offset at which the receiver has recovered from a lost disk, or 0
+ * @param resyncOffset the offset at which the receiver has resynced after a lost disk, or 0
  * @param lagMs the sender's {@link ReplicaClock#getLocalLagMs}
  * @param records the latest known progress of each member
  */
@@ -24,7 +24,7 @@ record MessageHeader(
         boolean electable,
         long wallClockMs,
         long highWatermark,
-        long recoveryOffset,
+        long resyncOffset,
         int lagMs,
         List<Progress> records) {
     private static final byte FORMAT_VERSION = 2;
@@ -73,7 +73,7 @@ record MessageHeader(
                 .put((byte) (electable ? 1 : 0))
                 .putLong(wallClockMs)
                 .putLong(highWatermark)
-                .putLong(recoveryOffset)
+                .putLong(resyncOffset)
                 .putInt(lagMs);
     }
 }

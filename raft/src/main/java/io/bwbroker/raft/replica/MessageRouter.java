@@ -36,7 +36,7 @@ record MessageRouter(
         LossCounters lossCounters,
         TermHistory termHistory,
         FetchScheduler fetches,
-        RecoveryBarriers barriers,
+        ResyncBarriers barriers,
         ApplyScheduler applyScheduler,
         StoreExporter exporter,
         StoreImporter importer,
@@ -52,7 +52,7 @@ record MessageRouter(
                 elections.isElectable(),
                 environment.wallClockMs().getAsLong(),
                 engine.getHighWatermark(),
-                barriers.getRecoveryOffset(receiverIndex),
+                barriers.getResyncOffset(receiverIndex),
                 clock.getLocalLagMs(),
                 guard.getRecords());
     }
@@ -66,7 +66,7 @@ record MessageRouter(
             divergence.recordReusedTerm(header);
             return;
         }
-        guard.offerRecoveryOffset(header.recoveryOffset());
+        guard.offerResyncOffset(header.resyncOffset());
         majorityClock.recordTime(senderIndex, header.wallClockMs());
         elections.handleHeader(senderIndex, header);
         if (header.leading() || quorum.isLeader()) {
@@ -137,7 +137,7 @@ record MessageRouter(
 
     private boolean countsTowardMajority(int memberIndex, DiskState diskState) {
         return diskState == DiskState.COMPLETE
-                || !guard.excludesRecoveringMembers()
+                || !guard.excludesResyncingMembers()
                 || (diskState == DiskState.UNVERIFIED && unanimousElection.isUnanimousVoter(memberIndex));
     }
 

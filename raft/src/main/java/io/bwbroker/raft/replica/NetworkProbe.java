@@ -18,6 +18,9 @@ public interface NetworkProbe {
     /** Returns how many segments the current connection to a member has lost and retransmitted, or 0 if that is unknown. */
     long getRetransmitCount(int memberIndex);
 
+    /** Returns the mean time until a member's machine acknowledges data, or 0 if that is unknown. */
+    long getRoundTripMs(int memberIndex);
+
     /** Returns true only if data to a member is known to be unacknowledged, and no acknowledgement has arrived for {@code periodMs}. */
     boolean isAckOverdue(int memberIndex, long periodMs);
 }

@@ -26,7 +26,7 @@ public final class OfflineReplica implements AutoCloseable {
         return storage.store();
     }
 
-    /** Returns false for an empty directory, and for a node that was recovering or importing a store. */
+    /** Returns false for an empty directory, and for a node that was resyncing or importing a store. */
     public boolean isComplete() {
         long storeOffset = getStore().getAppliedPosition().offset();
         return LostDiskGuard.isDiskComplete(metadata)
@@ -41,7 +41,7 @@ public final class OfflineReplica implements AutoCloseable {
      */
     public void replayLog(ReplicaStore storeCopy, Consumer<byte[]> entryConsumer) {
         EntryApplier applier = new EntryApplier(
-                new ReplicaStorage(storage.log(), storeCopy, storage.metadata(), storage.seal()),
+                new ReplicaStorage(storage.log(), storeCopy, storage.metadata(), storage.rollbackEvidence()),
                 () -> {},
                 entryConsumer);
         applier.restoreState();
@@ -64,7 +64,7 @@ public final class OfflineReplica implements AutoCloseable {
                 Time.SYSTEM);
         log.truncateToLatestSnapshot();
         ElectionStore.initializeTerm(metadata, position.term());
-        storage.seal().renew();
+        storage.rollbackEvidence().renew();
         LostDiskGuard.initializeMetadata(metadata);
     }
 

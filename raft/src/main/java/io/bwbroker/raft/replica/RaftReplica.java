@@ -67,7 +67,8 @@ public final class RaftReplica implements Replica {
         VersionedMetadata metadata = new VersionedMetadata(storage.metadata());
         ElectionStore electionStore = new ElectionStore(environment, metadata, log);
         applier = new EntryApplier(storage, stateMachine);
-        guard = new LostDiskGuard(environment, options, clock, metadata, electionStore, storage.seal(), applier);
+        guard = new LostDiskGuard(
+                environment, options, clock, metadata, electionStore, storage.rollbackEvidence(), applier);
         checkStoreAgainstLog(storage.store().getAppliedPosition().offset());
 
         engine = new RaftEngine(environment, options, clock, log, electionStore);
@@ -85,7 +86,7 @@ public final class RaftReplica implements Replica {
         HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
         elections = new ElectionCoordinator(
                 environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
-        RecoveryBarriers barriers = new RecoveryBarriers(environment.memberCount(), log, engine);
+        ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
         StoreImporter importer = new StoreImporter(environment, clock, storage, applier, engine, links);
@@ -116,7 +117,7 @@ public final class RaftReplica implements Replica {
                 importer,
                 maintenance));
         applier.restoreState();
-        status = new Status(isRecovering() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
+        status = new Status(isResyncing() ? Role.RECOVERING : Role.FOLLOWER, quorum.epoch(), -1, false);
         environment.transport().setListener(links);
     }
 
@@ -129,8 +130,8 @@ public final class RaftReplica implements Replica {
         long endOffset = log.endOffset().offset();
         // A store that is behind the log's start is an interrupted import, which needs a peer but broke no promise.
         if (storeOffset > endOffset || (storeOffset < log.startOffset() && environment.memberCount() == 1)) {
-            guard.beginRecovery("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset()
-                    + ", " + endOffset + "]");
+            guard.beginResync("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset() + ", "
+                    + endOffset + "]");
         }
     }
 
@@ -174,12 +175,12 @@ public final class RaftReplica implements Replica {
         delayMs = Math.min(delayMs, transfer.poll());
         delayMs = Math.min(delayMs, fetches.sendResponses(transfer.isInProgress()));
 
-        // A recovering member that is not excluded leads only with the votes of all others.
-        if (guard.isRecovering() && proposer.isLeading() && !guard.isExcluded()) {
-            guard.offerRecoveryOffset(applier.getPosition().offset());
+        // A resyncing member that is not excluded leads only with the votes of all others.
+        if (guard.isResyncing() && proposer.isLeading() && !guard.isExcluded()) {
+            guard.offerResyncOffset(applier.getPosition().offset());
         }
-        guard.updateSeal();
-        if (!status.ready() || guard.isRecovering()) {
+        guard.updateRollbackEvidence();
+        if (!status.ready() || guard.isResyncing()) {
             maintenance.requestRun();
         }
         delayMs = Math.min(delayMs, maintenance.poll());
@@ -245,14 +246,14 @@ public final class RaftReplica implements Replica {
         if (proposer.isLeading()) {
             return Role.LEADER;
         }
-        if (isRecovering()) {
+        if (isResyncing()) {
             return Role.RECOVERING;
         }
         return quorum.isNomineeState() || quorum.isLeader() ? Role.CANDIDATE : Role.FOLLOWER;
     }
 
-    private boolean isRecovering() {
-        return guard.isRecovering() || !isStateUsable();
+    private boolean isResyncing() {
+        return guard.isResyncing() || !isStateUsable();
     }
 
     private boolean isStateUsable() {

@@ -43,7 +43,7 @@ public interface Replica extends AutoCloseable {
     /** Hands leadership to {@code targetIndex}, if this node leads and {@link #canLead} holds for that other member. */
     void transferLeadership(int targetIndex);
 
-    /** Returns whether the member is this node, or a connected follower of this node that is not recovering. */
+    /** Returns whether the member is this node, or a connected follower of this node that is not resyncing. */
     boolean canLead(int memberIndex);
 
     @Override

@@ -31,7 +31,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     private static final String STORE_DIRECTORY = "store";
     private static final String DAMAGED_DIRECTORY = "damaged";
 
-    /** The metadata is moved first: without it the replica recovers, whatever a crash leaves of the rest. */
+    /** The metadata is moved first: without it the replica resyncs, whatever a crash leaves of the rest. */
     private static final List<String> STATE_DIRECTORIES = List.of(METADATA_DIRECTORY, LOG_DIRECTORY, STORE_DIRECTORY);
 
     private final ReplicaStorage storage;
@@ -54,7 +54,7 @@ public final class ReplicaDirectory implements AutoCloseable {
             throw new IllegalStateException("data directory " + dataDirectory + " is already initialized");
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(metadataDirectory)) {
-            new FileSeal(metadata, null).renew();
+            new FileRollbackEvidence(metadata, null).renew();
             RaftReplica.initializeMetadata(metadata);
         } catch (IOException exception) {
             throw new UncheckedIOException(
@@ -64,36 +64,36 @@ public final class ReplicaDirectory implements AutoCloseable {
 
     /**
      * Locks and opens {@code dataDirectory}. Damaged data is moved to the subdirectory {@code damaged}, and the replica
-     * then recovers from its peers.
+     * then resyncs from its peers.
      *
-     * @param sealFile a file outside {@code dataDirectory} that records the replica's progress
+     * @param progressFile a file outside {@code dataDirectory} that records the replica's progress
      * @throws IllegalStateException if another process uses the directory
      * @throws CorruptDataException if the data is damaged and {@code memberCount} is 1
      */
     public static ReplicaDirectory open(
-            Path dataDirectory, @Nullable Path sealFile, int memberCount, Executor stateThread) {
+            Path dataDirectory, @Nullable Path progressFile, int memberCount, Executor stateThread) {
         try {
             try {
-                return openParts(dataDirectory, sealFile, stateThread, false);
+                return openParts(dataDirectory, progressFile, stateThread, false);
             } catch (CorruptDataException exception) {
                 if (memberCount == 1) {
                     throw new CorruptDataException(
                             "data directory " + dataDirectory + " is damaged, and a single-node domain has no peer to"
-                                    + " recover it from: " + exception.getMessage(),
+                                    + " copy it from: " + exception.getMessage(),
                             exception);
                 }
                 LOGGER.error(
                         "Moving damaged data to {}: {}",
                         dataDirectory.resolve(DAMAGED_DIRECTORY),
                         exception.getMessage());
-                return openParts(dataDirectory, sealFile, stateThread, true);
+                return openParts(dataDirectory, progressFile, stateThread, true);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot open data directory " + dataDirectory + ": " + exception, exception);
         }
     }
 
-    /** As {@link #open(Path, Path, int, Executor)}, without a seal file. */
+    /** As {@link #open(Path, Path, int, Executor)}, without a progress file. */
     public static ReplicaDirectory open(Path dataDirectory, int memberCount, Executor stateThread) {
         return open(dataDirectory, null, memberCount, stateThread);
     }
@@ -135,7 +135,7 @@ public final class ReplicaDirectory implements AutoCloseable {
     }
 
     private static ReplicaDirectory openParts(
-            Path dataDirectory, @Nullable Path sealFile, Executor stateThread, boolean damaged) throws IOException {
+            Path dataDirectory, @Nullable Path progressFile, Executor stateThread, boolean damaged) throws IOException {
         Closer resources = Closer.create();
         try {
             acquireLock(dataDirectory, resources);
@@ -149,7 +149,9 @@ public final class ReplicaDirectory implements AutoCloseable {
             ReplicaStore store = RocksStore.open(dataDirectory.resolve(STORE_DIRECTORY), stateThread);
             resources.register(store::close);
             return new ReplicaDirectory(
-                    new ReplicaStorage(log, store, metadata, new FileSeal(metadata, sealFile)), resources);
+                    new ReplicaStorage(
+                            log, store, metadata, resources.register(new FileRollbackEvidence(metadata, progressFile))),
+                    resources);
         } catch (IOException | RuntimeException exception) {
             resources.close();
             throw exception;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.raft.replica.Replica.Role;
 import io.bwbroker.raft.storage.CorruptDataException;
+import io.bwbroker.raft.storage.FileMetadataStore;
 import io.bwbroker.raft.storage.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a replica, without peers, on real files. */
@@ -41,6 +43,11 @@ class ReplicaDirectoryTest {
 
         @Override
         public void probeNeighbours(BitSet neighbours) {}
+
+        @Override
+        public long getRoundTripMs(int memberIndex) {
+            return 0;
+        }
 
         @Override
         public boolean isAckOverdue(int memberIndex, long periodMs) {
@@ -98,20 +105,21 @@ class ReplicaDirectoryTest {
                 Runnable::run,
                 Runnable::run);
         try (ReplicaDirectory directory =
-                        ReplicaDirectory.open(dataDirectory, getSealFile(), memberCount, Runnable::run);
+                        ReplicaDirectory.open(dataDirectory, getProgressFile(), memberCount, Runnable::run);
                 Replica replica = new RaftReplica(
                         environment, directory.getStorage(), new IdleStateMachine(), ReplicaOptions.DEFAULT)) {
             return replica.getStatus().role();
         }
     }
 
-    private Path getSealFile() {
-        return runDirectory.resolve("seal");
+    private Path getProgressFile() {
+        return runDirectory.resolve("progress");
     }
 
     private void runScript(String script, Path copy) throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder("sh", "-ec", script);
         builder.environment().put("DATA", dataDirectory.toString());
+        builder.environment().put("PROGRESS", getProgressFile().toString());
         builder.environment().put("COPY", copy.toString());
         assertThat(builder.start().waitFor()).isZero();
     }
@@ -157,21 +165,82 @@ class ReplicaDirectoryTest {
         }
     }
 
-    @Test
-    void sealThatIsAheadOfTheDiskMakesItUnverified() {
+    private void enterTerm(int term) {
+        try (ReplicaDirectory directory = ReplicaDirectory.open(dataDirectory, 3, Runnable::run)) {
+            ElectionStore.initializeTerm(
+                    new VersionedMetadata(directory.getStorage().metadata()), term);
+        }
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -al $DATA/. $COPY",
+                "tar --atime-preserve -cf $COPY/data.tar -C $DATA .",
+                "chmod -R go-w $DATA"
+            })
+    void changeOfAttributesIsNoEvidence(String script, @TempDir Path copy) throws Exception {
         ReplicaDirectory.initialize(dataDirectory);
-        try (ReplicaDirectory directory = ReplicaDirectory.open(dataDirectory, getSealFile(), 3, Runnable::run)) {
-            directory.getStorage().seal().writeContent(new DiskSeal.Content(new Progress(3, 1, 10), LogPosition.START));
+        enterTerm(1);
+        runScript("sleep 0.05; " + script, copy);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
+        Files.delete(getProgressFile());
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cp -a $COPY/data/. $DATA",
+                "cp -a $COPY/data/. $DATA; cp -a $COPY/progress $PROGRESS",
+                "cp -r $COPY/data/. $DATA; cp $COPY/progress $PROGRESS"
+            })
+    void rollbackThatKeepsTheInodesIsUnverified(String restoreScript, @TempDir Path copy) throws Exception {
+        ReplicaDirectory.initialize(dataDirectory);
+        enterTerm(1);
+        runScript("cp -a $DATA $COPY/data; cp -a $PROGRESS $COPY/progress; sleep 0.05", copy);
+        enterTerm(2);
+        runScript(restoreScript, copy);
+        assertThat(getRoleAtStart(3)).isEqualTo(Role.RECOVERING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1, false", "true, 2, false", "false, 2, true"})
+    void changeTimeIsEvidenceOnlyAfterAPowerLoss(boolean closed, long secondBootId, boolean expectedEvidence)
+            throws Exception {
+        ReplicaDirectory.initialize(dataDirectory);
+        try (FileMetadataStore metadata = FileMetadataStore.open(dataDirectory.resolve("metadata"))) {
+            FileRollbackEvidence evidence = new FileRollbackEvidence(metadata, getProgressFile(), 1);
+            evidence.renew();
+            evidence.writeContent(new RollbackEvidence.Content(new Progress(3, 1, 10), LogPosition.START));
+            if (closed) {
+                evidence.close();
+            }
+            runScript("sleep 0.05; chmod -R go-w $DATA", runDirectory);
+            assertThat(new FileRollbackEvidence(metadata, getProgressFile(), secondBootId).getCopyEvidence() != null)
+                    .isEqualTo(expectedEvidence);
+        }
+    }
+
+    @Test
+    void progressFileThatIsAheadOfTheDiskMakesItUnverified() {
+        ReplicaDirectory.initialize(dataDirectory);
+        try (ReplicaDirectory directory = ReplicaDirectory.open(dataDirectory, getProgressFile(), 3, Runnable::run)) {
+            directory
+                    .getStorage()
+                    .rollbackEvidence()
+                    .writeContent(new RollbackEvidence.Content(new Progress(3, 1, 10), LogPosition.START));
         }
         assertThat(getRoleAtStart(3)).isEqualTo(Role.RECOVERING);
     }
 
     @Test
-    void missingOrDamagedSealFileIsNoEvidence() throws IOException {
+    void missingOrDamagedProgressFileIsNoEvidence() throws IOException {
         ReplicaDirectory.initialize(dataDirectory);
-        Files.writeString(getSealFile(), "\1" + "damaged".repeat(10));
+        Files.writeString(getProgressFile(), "\1" + "damaged".repeat(10));
         assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
-        Files.delete(getSealFile());
+        Files.delete(getProgressFile());
         assertThat(getRoleAtStart(3)).isEqualTo(Role.FOLLOWER);
     }
 

@@ -115,6 +115,23 @@ class FailoverTest {
         });
     }
 
+    /** Each pause delays a heartbeat enough for a probe, but stays below the fetch timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 80, 110, 140})
+    void distantLeaderThatPausesBrieflyIsNotReportedLost(int roundTripMs) {
+        runSeeds(3, fixture -> {
+            fixture.group.setRoundTripMs(roundTripMs);
+            int leader = fixture.group.findLeader();
+            for (int count = 0; count < 10; count++) {
+                fixture.scheduler.runFor(3000 + 17L * count);
+                fixture.group.pauseMember(leader);
+                fixture.scheduler.runFor(250);
+                fixture.group.resumeMember(leader);
+            }
+            assertLeaderStays(fixture);
+        });
+    }
+
     @Test
     void isolatedFollowerDoesNotDeposeTheLeader() {
         runSeeds(3, fixture -> {

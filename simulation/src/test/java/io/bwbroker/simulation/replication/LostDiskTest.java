@@ -71,7 +71,7 @@ class LostDiskTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
-    void recoveryPersistsAcrossRestartsAfterTheOnlyWitnessIsKilled(long seed) {
+    void resyncPersistsAcrossRestartsAfterTheOnlyWitnessIsKilled(long seed) {
         Scenario scenario = Scenario.create(seed, false);
         SimulatedGroup<HistoryStateMachine> group = scenario.fixture.group;
         group.restoreVolume(scenario.holder, scenario.backup);
@@ -112,7 +112,7 @@ class LostDiskTest {
     }
 
     @Test
-    void acknowledgementsOfARecoveringMemberCommitNothing() {
+    void acknowledgementsOfAResyncingMemberCommitNothing() {
         Scenario scenario = Scenario.create(1, false);
         GroupFixture fixture = scenario.fixture;
         fixture.scheduler.runFor(50);
@@ -128,7 +128,7 @@ class LostDiskTest {
     }
 
     @Test
-    void catchingUpWithADeposedLeaderDoesNotEndRecovery() {
+    void catchingUpWithADeposedLeaderDoesNotEndResync() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);
         int oldLeader = fixture.group.findLeader();
         fixture.commitEntries(5);
@@ -150,7 +150,7 @@ class LostDiskTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
-    void everyMemberOfAnIdleGroupRecoversInTurn(int memberCount) {
+    void everyMemberOfAnIdleGroupResyncsInTurn(int memberCount) {
         GroupFixture fixture = GroupFixture.startGroup(memberCount, 1);
         fixture.commitEntries(20);
         fixture.scheduler.runFor(100);
@@ -184,7 +184,7 @@ class LostDiskTest {
     }
 
     @Test
-    void groupOfTwoElectsWhenTheRecoveringMemberHasTheLongerLog() {
+    void groupOfTwoElectsWhenTheResyncingMemberHasTheLongerLog() {
         GroupFixture fixture = GroupFixture.startGroup(2, 1);
         int leader = fixture.group.findLeader();
         fixture.commitEntries(5);

@@ -67,7 +67,7 @@ class OldDiskTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
-    void sealExposesARollbackThatKeepsTheFileAttributes(long seed) {
+    void progressFileExposesARollbackThatKeepsTheFileAttributes(long seed) {
         SimulatedDisk backup = commitAfterCopy(seed, ReplicaOptions.DEFAULT);
         group.crashMember(leader);
         group.replaceContent(holder, backup);

@@ -131,7 +131,7 @@ class RandomFaultTest {
 
         /** Returns whether the member may lose its disk within the documented limit of one at a time. */
         private boolean reserveDiskLoss(int index) {
-            if (lostDiskIndex >= 0 && hasRecovered(lostDiskIndex)) {
+            if (lostDiskIndex >= 0 && hasResynced(lostDiskIndex)) {
                 lostDiskIndex = -1;
             }
             if (memberCount == 1 || (lostDiskIndex >= 0 && lostDiskIndex != index)) {
@@ -165,7 +165,7 @@ class RandomFaultTest {
         }
 
         /** In a group of two, a member whose rollback is still undetected may leave its peer with the only copy. */
-        private boolean hasRecovered(int index) {
+        private boolean hasResynced(int index) {
             Replica.Status status = group.getStatus(index);
             return status.ready() || (memberCount > 2 && status.role() != Replica.Role.RECOVERING);
         }

@@ -28,7 +28,7 @@ public final class SimulatedGroup<M extends StateMachine> {
 
     private final class Member {
         SimulatedDisk disk = new SimulatedDisk();
-        final SimulatedSeal seal = new SimulatedSeal();
+        final SimulatedRollbackEvidence rollbackEvidence = new SimulatedRollbackEvidence();
         final BitSet cutNeighbours = new BitSet();
         SimulatedProbe probe;
         SimulatedProcess process;
@@ -120,16 +120,13 @@ public final class SimulatedGroup<M extends StateMachine> {
                 index,
                 scheduler,
                 member.disk,
-                member.seal,
+                member.rollbackEvidence,
                 () -> START_TIME_MS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()) + member.clockOffsetMs,
                 () -> member.diskLatencyNanos,
                 () -> random.nextLong(member.diskLatencyNanos / 2, member.diskLatencyNanos * 3 / 2));
         member.process = process;
         member.probe = new SimulatedProbe(
-                member.cutNeighbours,
-                () -> getStatus(index).role() == Replica.Role.LEADER,
-                peerIndex -> network.getRetransmitCount(index, peerIndex),
-                peerIndex -> network.isAckOverdue(index, peerIndex));
+                member.cutNeighbours, () -> getStatus(index).role() == Replica.Role.LEADER, network, index);
         member.stateMachine = stateMachineFactory.apply(process);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 members.size(),
@@ -158,7 +155,7 @@ public final class SimulatedGroup<M extends StateMachine> {
             getProcess(index).kill();
         }
         getDisk(index).truncateLog(getDisk(index).durableEndOffset);
-        members.get(index).seal.dropContent();
+        members.get(index).rollbackEvidence.dropContent();
     }
 
     public void pauseMember(int index) {
@@ -182,13 +179,13 @@ public final class SimulatedGroup<M extends StateMachine> {
     /** Crashes the member and copies the files of {@code backup} to its disk. */
     public void restoreDisk(int index, SimulatedDisk backup) {
         replaceContent(index, backup);
-        members.get(index).seal.markCopied();
+        members.get(index).rollbackEvidence.markCopied();
     }
 
     /** Crashes the member and reverts its whole machine to {@code backup}, which leaves no local evidence. */
     public void restoreVolume(int index, SimulatedDisk backup) {
         replaceContent(index, backup);
-        members.get(index).seal.dropContent();
+        members.get(index).rollbackEvidence.dropContent();
     }
 
     /** Crashes the member and reverts only the volume of its data directory, file attributes included. */
@@ -250,5 +247,9 @@ public final class SimulatedGroup<M extends StateMachine> {
     /** Closes the connection between two members. It reopens by itself. */
     public void resetConnection(int index, int peerIndex) {
         network.resetConnection(index, peerIndex);
+    }
+
+    void setRoundTripMs(long roundTripMs) {
+        network.setRoundTripMs(roundTripMs);
     }
 }

@@ -13,6 +13,7 @@ import java.util.Random;
 final class SimulatedNetwork {
     private static final long RETRY_NANOS = 100_000_000;
     private static final long RETRANSMIT_NANOS = 200_000_000;
+    private static final long DELAYED_ACK_MS = 40;
     private static final long MIN_LATENCY_NANOS = 50_000;
     private static final long MAX_LATENCY_NANOS = 400_000;
 
@@ -24,6 +25,7 @@ final class SimulatedNetwork {
     private final double[] inboundLossRates;
     private final long[][] retransmitCounts;
     private long messageCount;
+    private long roundTripMs;
 
     SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
         this.scheduler = scheduler;
@@ -55,10 +57,20 @@ final class SimulatedNetwork {
         return retransmitCounts[fromIndex][toIndex];
     }
 
-    /** The kernel of a paused process still acknowledges data. */
-    boolean isAckOverdue(int fromIndex, int toIndex) {
+    /** Adds {@code value} to the round trip between any two members. */
+    void setRoundTripMs(long value) {
+        roundTripMs = value;
+    }
+
+    long getRoundTripMs() {
+        return roundTripMs;
+    }
+
+    /** Returns whether data sent {@code periodMs} ago is unacknowledged. The kernel of a paused process acknowledges it. */
+    boolean isAckOverdue(int fromIndex, int toIndex, long periodMs) {
         Socket socket = endpoints[fromIndex].sockets[toIndex];
-        return blocked[fromIndex][toIndex]
+        return periodMs < roundTripMs + DELAYED_ACK_MS
+                || blocked[fromIndex][toIndex]
                 || blocked[toIndex][fromIndex]
                 || (socket != null && socket.retransmitTimeNanos > scheduler.getNowNanos());
     }
@@ -203,7 +215,8 @@ final class SimulatedNetwork {
             }
             long stallNanos = Math.max(0, retransmitTimeNanos - scheduler.getNowNanos());
             scheduler.scheduleTask(
-                    stallNanos + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS), this::deliverNext);
+                    stallNanos + roundTripMs * 500_000 + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS),
+                    this::deliverNext);
         }
 
         private void deliverNext() {

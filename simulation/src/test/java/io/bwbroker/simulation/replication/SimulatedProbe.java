@@ -3,8 +3,6 @@ package io.bwbroker.simulation.replication;
 import io.bwbroker.raft.replica.NetworkProbe;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 
 /** A member's view of the network. As a follower, it learns of a neighbour only from the probe before the last. */
 public final class SimulatedProbe implements NetworkProbe {
@@ -12,21 +10,17 @@ public final class SimulatedProbe implements NetworkProbe {
 
     private final BitSet cutNeighbours;
     private final BooleanSupplier leading;
-    private final IntToLongFunction retransmitCounts;
-    private final IntPredicate ackOverdue;
+    private final SimulatedNetwork network;
+    private final int localIndex;
     private BitSet sentProbes = new BitSet();
     private BitSet answeredProbes = new BitSet();
     private long probeCount;
 
-    SimulatedProbe(
-            BitSet cutNeighbours,
-            BooleanSupplier leading,
-            IntToLongFunction retransmitCounts,
-            IntPredicate ackOverdue) {
-        this.ackOverdue = ackOverdue;
+    SimulatedProbe(BitSet cutNeighbours, BooleanSupplier leading, SimulatedNetwork network, int localIndex) {
         this.cutNeighbours = cutNeighbours;
         this.leading = leading;
-        this.retransmitCounts = retransmitCounts;
+        this.network = network;
+        this.localIndex = localIndex;
     }
 
     public long getProbeCount() {
@@ -58,11 +52,16 @@ public final class SimulatedProbe implements NetworkProbe {
 
     @Override
     public long getRetransmitCount(int memberIndex) {
-        return retransmitCounts.applyAsLong(memberIndex);
+        return network.getRetransmitCount(localIndex, memberIndex);
+    }
+
+    @Override
+    public long getRoundTripMs(int memberIndex) {
+        return network.getRoundTripMs();
     }
 
     @Override
     public boolean isAckOverdue(int memberIndex, long periodMs) {
-        return ackOverdue.test(memberIndex);
+        return network.isAckOverdue(localIndex, memberIndex, periodMs);
     }
 }

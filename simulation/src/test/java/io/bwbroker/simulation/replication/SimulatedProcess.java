@@ -30,7 +30,7 @@ public final class SimulatedProcess {
             int index,
             Scheduler scheduler,
             SimulatedDisk disk,
-            SimulatedSeal seal,
+            SimulatedRollbackEvidence rollbackEvidence,
             LongSupplier wallClockMs,
             LongSupplier meanDiskLatencyNanos,
             LongSupplier diskLatencyNanos) {
@@ -43,7 +43,7 @@ public final class SimulatedProcess {
                         disk, this::executeInBackground, this::execute, scheduler::getNowNanos, meanDiskLatencyNanos),
                 new SimulatedStore(disk, this::executeAfterDiskAccess),
                 disk,
-                seal);
+                rollbackEvidence);
     }
 
     public int getIndex() {

@@ -103,7 +103,7 @@ class StoreTransferTest {
     }
 
     @Test
-    void memberWhoseStoreIsAheadOfItsLogRecovers() {
+    void memberWhoseStoreIsAheadOfItsLogResyncs() {
         fixture.commitEntries(250);
         fixture.awaitConvergence();
         group.crashMember(importer);

@@ -4,7 +4,7 @@ import io.bwbroker.raft.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Evidence that a copy of a member's disk does not carry with it, so that the member can tell a restart from a copy. */
-public interface DiskSeal {
+public interface RollbackEvidence {
     /** What the disk held durably, and the part of it that the member knew to be committed. */
     record Content(Progress progress, LogPosition committed) {}
 

@@ -18,7 +18,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the state of a log by replaying its frames, and erases a torn last frame. */
-final class LogRecovery {
+final class LogLoader {
     record Result(BatchIndex index, Checkpoint checkpoint, long nextFramePosition) {}
 
     private final SegmentDirectory directory;
@@ -26,15 +26,15 @@ final class LogRecovery {
     private final BatchIndex index;
     private Checkpoint checkpoint = Checkpoint.EMPTY;
 
-    private LogRecovery(SegmentDirectory directory, BatchIndex index) {
+    private LogLoader(SegmentDirectory directory, BatchIndex index) {
         this.index = index;
         this.directory = directory;
         this.reader = new SectorReader(directory);
     }
 
     /** @throws CorruptDataException if the files are in a state that no crash can produce */
-    static Result recoverLog(SegmentDirectory directory, BatchIndex index) throws IOException {
-        return new LogRecovery(directory, index).replayFrames();
+    static Result loadLog(SegmentDirectory directory, BatchIndex index) throws IOException {
+        return new LogLoader(directory, index).replayFrames();
     }
 
     private Result replayFrames() throws IOException {

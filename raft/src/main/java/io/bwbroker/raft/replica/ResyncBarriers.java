@@ -4,11 +4,11 @@ import io.bwbroker.raft.log.DurableRaftLog;
 import java.util.Arrays;
 
 /**
- * The leader's part in the recovery of a member that lost its disk. It appends a barrier record after it has begun to
+ * The leader's part in the resync of a member that lost its disk. It appends a barrier record after it has begun to
  * ignore the member's acknowledgements. The barrier lies beyond any offset that the library remembers for the member, so
  * its commit proves that a majority without the member still follows this leader.
  */
-final class RecoveryBarriers {
+final class ResyncBarriers {
     private final DurableRaftLog log;
     private final RaftEngine engine;
     /** The offset after each member's barrier in {@code term}, or 0. */
@@ -16,7 +16,7 @@ final class RecoveryBarriers {
 
     private int term;
 
-    RecoveryBarriers(int memberCount, DurableRaftLog log, RaftEngine engine) {
+    ResyncBarriers(int memberCount, DurableRaftLog log, RaftEngine engine) {
         this.log = log;
         this.engine = engine;
         barrierEndOffsets = new long[memberCount];
@@ -43,7 +43,7 @@ final class RecoveryBarriers {
     }
 
     /** Returns the offset after the member's barrier if that has committed, or else 0. */
-    long getRecoveryOffset(int memberIndex) {
+    long getResyncOffset(int memberIndex) {
         long offset = barrierEndOffsets[memberIndex];
         return offset > 0 && term == engine.getQuorum().epoch() && engine.getHighWatermark() >= offset ? offset : 0;
     }

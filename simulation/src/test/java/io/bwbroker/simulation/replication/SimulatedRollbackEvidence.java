@@ -1,9 +1,9 @@
 package io.bwbroker.simulation.replication;
 
-import io.bwbroker.raft.replica.DiskSeal;
+import io.bwbroker.raft.replica.RollbackEvidence;
 
 /** What a member's machine knows about its disk, apart from the disk's content. */
-final class SimulatedSeal implements DiskSeal {
+final class SimulatedRollbackEvidence implements RollbackEvidence {
     private boolean copied;
     private Content content;
 

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LogRecoveryTest {
+class LogLoaderTest {
     private static final int SEGMENT_BYTES = 16 * BLOCK_BYTES;
     /** A batch of this size makes a frame of two blocks. */
     private static final int VALUE_BYTES = 6000;
