@@ -30,7 +30,10 @@ export async function callApi(operation, parameters = {}, secret = localStorage.
     body: JSON.stringify(parameters),
     signal: POLLED_OPERATIONS.includes(operation) ? AbortSignal.timeout(POLL_TIMEOUT_MS) : null,
   }).catch(() => {
-    throw new Error("The console's process does not answer.");
+    // The purchases without an answer are in `localStorage`, which another port does not share.
+    throw new Error(
+      `The console's process does not answer. Run "bwbroker console" again with --port ${location.port}, and open the link that it prints.`,
+    );
   });
   const body = await response.json();
   if (response.status === 401) {

@@ -64,12 +64,12 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
       createSvg("rect", { class: "committed", x, width, y: committedY, height: bottom - committedY }),
     );
   });
-  const maintenanceAreas = windows.map((maintenance) => {
-    const x = getX(Date.parse(maintenance.start));
-    const width = Math.max(1, getX(Date.parse(maintenance.end)) - x);
-    const height = Math.max(4, getY(maintenance.capacity_mbps) - PLOT.top);
-    const title = createSvg("title", {}, `Maintenance: ${formatWindow(maintenance)}`);
-    return createSvg("rect", { class: "maintenance", x, width, y: PLOT.top, height }, title);
+  const windowAreas = windows.map((linkWindow) => {
+    const x = getX(Date.parse(linkWindow.start));
+    const width = Math.max(1, getX(Date.parse(linkWindow.end)) - x);
+    const height = Math.max(4, getY(linkWindow.capacity_mbps) - PLOT.top);
+    const title = createSvg("title", {}, formatWindow(linkWindow));
+    return createSvg("rect", { class: "window", x, width, y: PLOT.top, height }, title);
   });
   const boundsMs = [fromMs, fromMs + spanMs, ...windows.flatMap(({ start, end }) => [start, end].map(Date.parse))];
   boundsMs.sort((first, second) => first - second);
@@ -104,7 +104,7 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
     unit,
     ...grid,
     ...bars,
-    ...maintenanceAreas,
+    ...windowAreas,
     capacityLine,
     ...nowMarker,
     ...times,
@@ -196,7 +196,7 @@ export function createCalendar(owner, linkId) {
       createHtml(
         "small",
         { class: "muted" },
-        "Blue is committed, yellow is held, red is maintenance, and a dashed line is the capacity.",
+        "Blue is committed, yellow is held, red is maintenance or an outage, and a dashed line is the capacity.",
       ),
     ],
     /** @param {number | undefined} currentCapacityMbps */

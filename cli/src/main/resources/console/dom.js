@@ -57,11 +57,15 @@ export function getInput(id) {
 
 /**
  * Replaces the children of `parent` only if they differ, so that a poll does not disturb a selection. The focus
- * stays on its button, or else at its index, so that Tab can leave a list that changes every second.
+ * stays on its button, or else at its index, so that Tab can leave a list that changes every second. While a button in
+ * `parent` is pressed, the update is left to the next poll: a browser sends no click to an element that was replaced.
  * @param {Element} parent
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
+  if (parent.querySelector("button:active")) {
+    return;
+  }
   if (
     parent.children.length !== children.length ||
     children.some((child, index) => !child.isEqualNode(parent.children[index]))

@@ -141,20 +141,21 @@ export function formatDomains(domainIds) {
   return domainIds.length > 3 ? `${domainIds.length} carriers` : domainIds.join(", ");
 }
 
-/** @param {MaintenanceWindow} maintenance */
-export function formatWindow(maintenance) {
-  return `${formatGbps(maintenance.capacity_mbps)}, ${formatInterval(maintenance)}`;
+/** @param {LinkWindow} linkWindow */
+export function formatWindow(linkWindow) {
+  const cause = linkWindow.outage ? "Outage" : `Maintenance, ${formatGbps(linkWindow.capacity_mbps)}`;
+  return `${cause}: ${formatInterval(linkWindow)}`;
 }
 
 /**
- * Returns the capacity that the maintenance windows leave at `timeMs`.
+ * Returns the capacity that the maintenance windows and outages leave at `timeMs`.
  * @param {number} capacityMbps
- * @param {MaintenanceWindow[]} windows
+ * @param {LinkWindow[]} windows
  * @param {number} timeMs
  */
 export function computeCapacityMbps(capacityMbps, windows, timeMs) {
   const current = windows.filter(({ start, end }) => Date.parse(start) <= timeMs && timeMs < Date.parse(end));
-  return Math.min(capacityMbps, ...current.map((maintenance) => maintenance.capacity_mbps));
+  return Math.min(capacityMbps, ...current.map(({ capacity_mbps }) => capacity_mbps));
 }
 
 /** @param {NodeHealth[]} nodes those of one domain */
@@ -162,12 +163,23 @@ export function isServing(nodes) {
   return nodes.some((node) => node.role === "leader" && node.ready);
 }
 
+/**
+ * Returns whether the link has no capacity now.
+ * @param {LinkLoad} load
+ */
+export function isLinkDown(load) {
+  return computeCapacityMbps(load.capacity_mbps, load.windows, Date.now()) === 0;
+}
+
 /** @param {LinkLoad} load */
 export function formatUtilization(load) {
-  return `${Math.floor(100 * load.utilization + 1e-9)}%`;
+  return isLinkDown(load) ? "down" : `${Math.floor(100 * load.utilization + 1e-9)}%`;
 }
 
 /** @param {LinkLoad | undefined} load */
 export function getLoadClass(load) {
-  return `load-${load ? LOAD_CLASS_BOUNDS.findIndex((bound) => load.utilization < bound) : "unknown"}`;
+  if (!load) {
+    return "load-unknown";
+  }
+  return `load-${isLinkDown(load) ? "down" : LOAD_CLASS_BOUNDS.findIndex((bound) => load.utilization < bound)}`;
 }

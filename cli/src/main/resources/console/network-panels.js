@@ -16,6 +16,7 @@ import {
   formatUtilization,
   formatWindow,
   getLoadClass,
+  isLinkDown,
 } from "./format.js";
 
 const BUSIEST_LINK_COUNT = 20;
@@ -36,11 +37,11 @@ function createLinkRow(app, linkId, load) {
   if (!load) {
     return createRow(name, createHtml("span", { class: "muted" }, "unknown"));
   }
-  if (load.windows.length > 0) {
-    name.append(" ", createBadge("maintenance"));
+  for (const cause of new Set(load.windows.map(({ outage }) => (outage ? "outage" : "maintenance")))) {
+    name.append(" ", createBadge(cause));
   }
   const bar = createHtml("div");
-  bar.style.width = formatUtilization(load);
+  bar.style.width = isLinkDown(load) ? "100%" : formatUtilization(load);
   return createHtml(
     "div",
     { class: `load-row ${getLoadClass(load)}` },
@@ -56,7 +57,7 @@ function createLoadFields(load) {
   return {
     Capacity: formatGbps(load.capacity_mbps),
     "Capacity now": windows.length > 0 ? formatGbps(computeCapacityMbps(load.capacity_mbps, windows, Date.now())) : "",
-    Maintenance:
+    Reductions:
       windows.length > 0
         ? createHtml("div", { class: "windows" }, ...windows.map((item) => createHtml("p", {}, formatWindow(item))))
         : "",
@@ -68,7 +69,9 @@ function createLoadFields(load) {
 
 /** @param {LinkLoad[]} loads */
 function sortByUtilization(loads) {
-  return loads.toSorted((first, second) => second.utilization - first.utilization);
+  return loads.toSorted(
+    (first, second) => Number(isLinkDown(second)) - Number(isLinkDown(first)) || second.utilization - first.utilization,
+  );
 }
 
 /**

@@ -112,6 +112,7 @@ export function createReservationPanel(app, origin, requestId, notice) {
   const content = createHtml("div", { class: "stack" });
   const actions = createActions(app, origin, requestId, notice);
   let loading = false;
+  app.highlight();
   return {
     elements: [createPanelHeading(app, requestId), content, actions.element],
     async update() {

@@ -43,32 +43,35 @@ function formatLatency(ms) {
  * Returns the tiles whose figures are sums over the operated domains. A sum that lacks a domain says so.
  * @param {Overview} overview
  * @param {number} domainCount
- * @param {{ rate: number, p99Ms: number }[]} samples
+ * @param {Overview[]} samples
  */
 function createOperatorTiles(overview, domainCount, samples) {
   const { links, unknown_load_domains: unknownLoads, unknown_rate_domains: unknownRates } = overview;
+  const [setupRate, refusalRate] = [overview.setups_per_second, overview.refusals_per_second]
+    .map(Math.round)
+    .map(formatNumber);
   const formatSum = (/** @type {number} */ sum, /** @type {string[]} */ unknownDomains) =>
     unknownDomains.length === domainCount ? "–" : `${formatNumber(sum)}${unknownDomains.length > 0 ? "+" : ""}`;
   const formatNote = (/** @type {string} */ note, /** @type {string[]} */ unknownDomains) =>
     unknownDomains.length > 0 ? `unknown for ${formatDomains(unknownDomains)}` : note;
-  const maintainedLinks = links.filter((load) => load.windows.length > 0);
-  const reducedCount = maintainedLinks.filter(
+  const reducedLinks = links.filter((load) => load.windows.length > 0);
+  const reducedCount = reducedLinks.filter(
     (load) => computeCapacityMbps(load.capacity_mbps, load.windows, Date.now()) < load.capacity_mbps,
   ).length;
   return [
     createTile(
       "rate",
-      "Setups per second",
-      formatSum(Math.round(overview.setups_per_second), unknownRates),
-      formatNote(`${formatNumber(Math.round(overview.refusals_per_second))} of them refused`, unknownRates),
-      samples.map((sample) => sample.rate),
+      "Decisions per second",
+      formatSum(Math.round(overview.decisions_per_second), unknownRates),
+      formatNote(`as origin: ${setupRate} setups, ${refusalRate} refused`, unknownRates),
+      samples.map((sample) => sample.decisions_per_second),
     ),
     createTile(
       "latency",
       "Setup latency, p99",
       formatLatency(overview.p99_ms),
-      formatNote(`median ${formatLatency(overview.median_ms)}`, unknownRates),
-      samples.map((sample) => sample.p99Ms),
+      formatNote(`as origin; median ${formatLatency(overview.median_ms)}`, unknownRates),
+      samples.map((sample) => sample.p99_ms ?? 0),
     ),
     createTile(
       "full-links",
@@ -77,9 +80,9 @@ function createOperatorTiles(overview, domainCount, samples) {
       formatNote(`of ${formatNumber(links.length)}, with access links`, unknownLoads),
     ),
     createTile(
-      "maintained-links",
-      "Links with maintenance",
-      formatSum(maintainedLinks.length, unknownLoads),
+      "reduced-links",
+      "Links with outages or maintenance",
+      formatSum(reducedLinks.length, unknownLoads),
       formatNote(`${formatNumber(reducedCount)} with less capacity now`, unknownLoads),
     ),
   ];
@@ -91,10 +94,10 @@ function createOperatorTiles(overview, domainCount, samples) {
  * @returns {(overview: Overview) => void}
  */
 export function createTiles(context) {
-  /** @type {{ rate: number, p99Ms: number }[]} */
+  /** @type {Overview[]} */
   let samples = [];
   return (overview) => {
-    samples = [...samples, { rate: overview.setups_per_second, p99Ms: overview.p99_ms ?? 0 }].slice(-SAMPLE_COUNT);
+    samples = [...samples, overview].slice(-SAMPLE_COUNT);
     const domains = Object.values(overview.nodes_by_domain);
     const nodes = domains.flat();
     const unknownCount = nodes.filter((node) => node.role === "unknown").length;

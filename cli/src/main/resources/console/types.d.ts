@@ -28,10 +28,11 @@ interface NodeHealth {
   role: string;
   ready: boolean;
 }
-interface MaintenanceWindow {
+interface LinkWindow {
   start: string;
   end: string;
   capacity_mbps: number;
+  outage: boolean;
 }
 interface LinkLoad {
   id: string;
@@ -39,7 +40,7 @@ interface LinkLoad {
   peak_committed_mbps: number;
   peak_total_mbps: number;
   utilization: number;
-  windows: MaintenanceWindow[];
+  windows: LinkWindow[];
 }
 interface Overview {
   nodes_by_domain: Record<string, NodeHealth[]>;
@@ -48,6 +49,7 @@ interface Overview {
   unknown_rate_domains: string[];
   setups_per_second: number;
   refusals_per_second: number;
+  decisions_per_second: number;
   median_ms?: number;
   p99_ms?: number;
 }
@@ -58,7 +60,7 @@ interface CalendarStep {
 }
 interface Calendar {
   steps: CalendarStep[];
-  windows: MaintenanceWindow[];
+  windows: LinkWindow[];
 }
 interface Refusal {
   reason: string;

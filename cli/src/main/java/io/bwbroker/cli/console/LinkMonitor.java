@@ -2,19 +2,22 @@ package io.bwbroker.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.LinkLoad;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Reads the load and the maintenance windows of one domain's links. Thread-safe. */
+/** Reads the load, the maintenance windows and the outages of one domain's links. Thread-safe. */
 final class LinkMonitor {
     private static final int CALENDAR_STEP_COUNT = 144;
     /** Each window costs one call, so a domain with many is asked less often. */
@@ -22,14 +25,15 @@ final class LinkMonitor {
 
     private static final Duration WINDOW_PEAKS_TIMEOUT = Duration.ofMinutes(1);
 
-    record MaintenanceWindow(String link, Instant start, Instant end, long capacityMbps) {}
+    /** A maintenance window, or an {@code outage}, whose {@code capacityMbps} is 0. */
+    record Window(String link, Instant start, Instant end, long capacityMbps, boolean outage) {}
 
     record CalendarStep(Instant time, long committedMbps, long totalMbps) {}
 
-    record Calendar(List<CalendarStep> steps, List<MaintenanceWindow> windows) {}
+    record Calendar(List<CalendarStep> steps, List<Window> windows) {}
 
     /**
-     * @param utilization the highest ratio of load to capacity from now on; 1 if the capacity is 0 at any time
+     * @param utilization the highest ratio of load to capacity from now on, over the times that have capacity
      * @param windows those that have not ended
      */
     record LinkState(
@@ -38,13 +42,13 @@ final class LinkMonitor {
             long peakCommittedMbps,
             long peakTotalMbps,
             double utilization,
-            List<MaintenanceWindow> windows) {}
+            List<Window> windows) {}
 
-    private record Listings(List<LinkLoad> loads, List<MaintenanceWindow> windows) {}
+    private record Listings(List<LinkLoad> loads, List<Window> windows) {}
 
     private final OperatorClient client;
     private final PolledValue<Listings> listings;
-    private final PolledValue<Map<MaintenanceWindow, Long>> windowPeaks =
+    private final PolledValue<Map<Window, Long>> windowPeaks =
             new PolledValue<>(this::fetchWindowPeaks, WINDOW_PEAKS_TIMEOUT, WINDOW_PEAKS_IDLE_FACTOR);
 
     LinkMonitor(OperatorClient client, Duration timeout) {
@@ -65,22 +69,20 @@ final class LinkMonitor {
     /** Returns nothing while the loads are unknown. */
     Optional<List<LinkState>> pollLinks() {
         return listings.poll().map(current -> {
-            Map<MaintenanceWindow, Long> peaks =
+            Map<Window, Long> peaks =
                     current.windows().isEmpty() ? Map.of() : windowPeaks.poll().orElse(Map.of());
-            Map<String, List<MaintenanceWindow>> windowsByLink =
-                    current.windows().stream().collect(Collectors.groupingBy(MaintenanceWindow::link));
+            Map<String, List<Window>> windowsByLink =
+                    current.windows().stream().collect(Collectors.groupingBy(Window::link));
             return current.loads().stream()
                     .map(load -> createState(load, windowsByLink.getOrDefault(load.id(), List.of()), peaks))
                     .toList();
         });
     }
 
-    /** The link's own peak is the upper bound for a window that {@code peaksMbps} lacks. */
-    private static LinkState createState(
-            LinkLoad load, List<MaintenanceWindow> windows, Map<MaintenanceWindow, Long> peaksMbps) {
+    private static LinkState createState(LinkLoad load, List<Window> windows, Map<Window, Long> peaksMbps) {
         double utilization = computeUtilization(load.peakTotalMbps(), load.capacityMbps());
-        for (MaintenanceWindow window : windows) {
-            long peakMbps = peaksMbps.getOrDefault(window, load.peakTotalMbps());
+        for (Window window : windows) {
+            long peakMbps = peaksMbps.getOrDefault(window, 0L);
             utilization = Math.max(utilization, computeUtilization(peakMbps, window.capacityMbps()));
         }
         return new LinkState(
@@ -88,13 +90,13 @@ final class LinkMonitor {
     }
 
     private static double computeUtilization(long loadMbps, long capacityMbps) {
-        return loadMbps >= capacityMbps ? 1 : (double) loadMbps / capacityMbps;
+        return capacityMbps == 0 ? 0 : (double) loadMbps / capacityMbps;
     }
 
-    private Map<MaintenanceWindow, Long> fetchWindowPeaks() {
+    private Map<Window, Long> fetchWindowPeaks() {
         Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-        Map<MaintenanceWindow, Long> peaksMbps = new HashMap<>();
-        for (MaintenanceWindow window : listOpenWindows()) {
+        Map<Window, Long> peaksMbps = new HashMap<>();
+        for (Window window : listOpenWindows()) {
             if (window.capacityMbps() > 0) {
                 Instant from = window.start().isAfter(now) ? window.start() : now;
                 listSteps(client, window.link(), from, window.end(), 1)
@@ -104,15 +106,20 @@ final class LinkMonitor {
         return peaksMbps;
     }
 
-    private List<MaintenanceWindow> listOpenWindows() {
+    private List<Window> listOpenWindows() {
         Instant now = Instant.now();
         return listWindows(client).stream()
                 .filter(window -> window.end().isAfter(now))
                 .toList();
     }
 
-    private static List<MaintenanceWindow> listWindows(OperatorClient client) {
-        return client.list("/v1/domain/maintenance", MaintenanceWindow.class);
+    private static List<Window> listWindows(OperatorClient client) {
+        List<Window> windows = new ArrayList<>(client.list("/v1/domain/maintenance", Window.class));
+        for (JsonNode document : client.call("GET", "/v1/domain/outages", null).path("outages")) {
+            Window outage = Json.MAPPER.convertValue(document, Window.class);
+            windows.add(new Window(outage.link(), outage.start(), outage.end(), 0, true));
+        }
+        return windows;
     }
 
     private static List<CalendarStep> listSteps(

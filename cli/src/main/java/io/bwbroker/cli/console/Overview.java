@@ -22,6 +22,7 @@ record Overview(
         List<String> unknownRateDomains,
         double setupsPerSecond,
         double refusalsPerSecond,
+        double decisionsPerSecond,
         @Nullable Double medianMs,
         @Nullable Double p99Ms) {
 
@@ -51,6 +52,7 @@ record Overview(
                 unknownRateDomains,
                 rates.getTotal(),
                 rates.refusals(),
+                rates.decisions(),
                 rates.estimateQuantileMs(0.5),
                 rates.estimateQuantileMs(0.99));
     }

@@ -6,9 +6,13 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Cumulative counts of setups, or rates, by the upper bound of their duration in seconds. */
-record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusals) {
-    static final SetupHistogram EMPTY = new SetupHistogram(new TreeMap<>(), 0);
+/**
+ * Cumulative counts, or rates, of the setups that a domain originates, by the upper bound of their duration in seconds.
+ *
+ * @param decisions the domain's admission decisions, which include the setups that only cross it
+ */
+record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusals, double decisions) {
+    static final SetupHistogram EMPTY = new SetupHistogram(new TreeMap<>(), 0, 0);
 
     private static final Pattern BUCKET_LINE = Pattern.compile(
             "^bwbroker_setup_duration_seconds_bucket\\{.*le=\"(\\+Inf|\\d+(?:\\.\\d+)?(?:E-?\\d+)?)\".*} (\\d+(?:\\.\\d+)?)$",
@@ -16,6 +20,9 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusal
 
     private static final Pattern REFUSAL_LINE =
             Pattern.compile("^bwbroker_setups_total\\{.*outcome=\"refused\".*} (\\d+(?:\\.\\d+)?)$", Pattern.MULTILINE);
+
+    private static final Pattern DECISION_LINE =
+            Pattern.compile("^bwbroker_decisions_total (\\d+(?:\\.\\d+)?)$", Pattern.MULTILINE);
 
     static SetupHistogram parse(String prometheusText) {
         NavigableMap<Double, Double> counts = new TreeMap<>();
@@ -27,12 +34,15 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusal
                         Double.valueOf(line.group(2)),
                         Double::sum));
         return new SetupHistogram(
-                counts,
-                REFUSAL_LINE
-                        .matcher(prometheusText)
-                        .results()
-                        .mapToDouble(line -> Double.parseDouble(line.group(1)))
-                        .sum());
+                counts, sumSamples(REFUSAL_LINE, prometheusText), sumSamples(DECISION_LINE, prometheusText));
+    }
+
+    private static double sumSamples(Pattern sampleLine, String prometheusText) {
+        return sampleLine
+                .matcher(prometheusText)
+                .results()
+                .mapToDouble(line -> Double.parseDouble(line.group(1)))
+                .sum();
     }
 
     /** Returns the setups per second since {@code earlier}. A counter that has fallen means a restart, and gives none. */
@@ -42,13 +52,16 @@ record SetupHistogram(NavigableMap<Double, Double> valuesByBound, double refusal
         }
         NavigableMap<Double, Double> rates = new TreeMap<>(valuesByBound);
         rates.replaceAll((bound, count) -> (count - earlier.valuesByBound.getOrDefault(bound, 0.0)) / elapsedSeconds);
-        return new SetupHistogram(rates, Math.max(0, refusals - earlier.refusals) / elapsedSeconds);
+        return new SetupHistogram(
+                rates,
+                Math.max(0, refusals - earlier.refusals) / elapsedSeconds,
+                Math.max(0, decisions - earlier.decisions) / elapsedSeconds);
     }
 
     SetupHistogram add(SetupHistogram other) {
         NavigableMap<Double, Double> sums = new TreeMap<>(valuesByBound);
         other.valuesByBound.forEach((bound, value) -> sums.merge(bound, value, Double::sum));
-        return new SetupHistogram(sums, refusals + other.refusals);
+        return new SetupHistogram(sums, refusals + other.refusals, decisions + other.decisions);
     }
 
     double getTotal() {

@@ -291,10 +291,10 @@ class ConsoleAccuracyIT {
 
         browser.awaitText("#details", "^Busiest.*maintained access maintenance.95%");
         browser.awaitText("#full-links strong", "^1$");
-        browser.awaitText("#maintained-links", "\n1\n0 with less capacity now");
+        browser.awaitText("#reduced-links", "\n1\n0 with less capacity now");
         browser.clickButton("#details", "maintained");
-        browser.awaitText("#details", "Capacity now.20 Gbps.Maintenance.8 Gbps, .*Peak utilization.95%");
-        browser.awaitCount(".calendar .maintenance", 1);
+        browser.awaitText("#details", "Capacity now.20 Gbps.Reductions.Maintenance, 8 Gbps: .*Peak utilization.95%");
+        browser.awaitCount(".calendar .window", 1);
     }
 
     @Test
