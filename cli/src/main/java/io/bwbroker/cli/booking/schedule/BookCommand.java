@@ -120,7 +120,7 @@ public final class BookCommand implements Callable<Integer> {
                     },
                     Thread::startVirtualThread);
             RowErrors errors = new RowErrors();
-            List<ScheduleRow> rows = parseRows(table, errors);
+            List<ScheduleRow> rows = parseRows(table, federation, errors);
             ExistingBookings existing;
             try {
                 Optional<ExistingBookings> allBookings = Futures.awaitResult(listing);
@@ -153,8 +153,13 @@ public final class BookCommand implements Callable<Integer> {
         return headingsByColumn;
     }
 
-    private List<ScheduleRow> parseRows(Table table, RowErrors errors) {
-        ScheduleParser parser = new ScheduleParser(table, timeOptions.createParser(), decimalSeparator, errors);
+    private List<ScheduleRow> parseRows(Table table, FederationClient federation, RowErrors errors) {
+        ScheduleParser parser = new ScheduleParser(
+                table,
+                timeOptions.createParser(),
+                decimalSeparator,
+                () -> federation.getDirectory().currency(),
+                errors);
         List<ScheduleRow> rows = parser.parseRows();
         if (rows.isEmpty() && errors.listMessages().isEmpty()) {
             throw new CommandException(file + " has no rows below its header");

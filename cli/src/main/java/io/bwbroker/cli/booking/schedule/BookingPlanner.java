@@ -199,6 +199,8 @@ final class BookingPlanner {
                             extension.start().plus(shift),
                             extension.end().plus(shift),
                             false,
+                            null,
+                            null,
                             row.labels());
                     steps.add(new Step(moved, extensionId, extension, List.of(), primaryId));
                 });

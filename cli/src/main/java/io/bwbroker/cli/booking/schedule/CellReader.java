@@ -54,6 +54,11 @@ final class CellReader {
         return null;
     }
 
+    /** Returns null for an empty cell, and after an error. */
+    <T> @Nullable T parseOptionalCell(Row row, Column column, Parser<T> parser) {
+        return getCell(row, column).isEmpty() ? null : parseCell(row, column, parser);
+    }
+
     /** Returns the names of the columns from which no cell was read. */
     List<String> listIgnoredColumns() {
         return table.header().listOtherNames(usedColumns);

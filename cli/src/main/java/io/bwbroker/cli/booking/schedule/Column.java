@@ -47,6 +47,8 @@ enum Column {
     END_DATE("end date"),
     TIME_ZONE("time zone", "tz"),
     BACKUP("backup", "backup y/n", "backup required", "backup needed", "needs backup", "with backup"),
+    MAX_PRICE("max price", "maximum price", "price limit", "price cap", "max cost", "maximum cost", "cost limit"),
+    REROUTE_PERCENT("reroute percent", "reroute %", "reroute"),
     /** Is only checked, and also becomes a label. */
     STATUS("status", "match status");
 

@@ -67,7 +67,9 @@ final class CsvFile {
         try (CSVParser parser = CSVParser.parse(text, format)) {
             return parser.stream()
                     .limit(maxRowCount)
-                    .map(record -> Row.create(record.getRecordNumber(), record.stream()))
+                    .map(record -> new Row(
+                            record.getRecordNumber(),
+                            record.stream().map(Row.Value::create).toList()))
                     .toList();
         } catch (IOException | UncheckedIOException failure) {
             throw new CommandException(file + " has a quote that is not closed: " + failure.getMessage(), failure);

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 /** Finds the columns in a row of names. A name may end in a qualifier in brackets, as in "Start (UTC)". */
 final class Header {
     static final int MAX_ROW_NUMBER = 100;
+    static final Comparator<Header> BY_MISSING_COUNT =
+            Comparator.comparingInt(header -> header.listMissingColumns().size());
 
     /** {@code DURATION} can replace {@code END}. */
     private static final List<Column> REQUIRED_COLUMNS =
@@ -29,8 +31,8 @@ final class Header {
     private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
 
     /** {@code headingsByColumn} replace the usual names of their columns, and name no other column. */
-    Header(Row row, Map<Column, String> headingsByColumn) {
-        this.row = row;
+    Header(Row fullRow, Map<Column, String> headingsByColumn) {
+        this.row = fullRow.removeTrailingEmptyCells();
         this.headingsByColumn = headingsByColumn;
         this.names = row.cells().stream().map(Header::normalizeName).toList();
         List<String> baseNames = row.cells().stream()
@@ -54,14 +56,17 @@ final class Header {
     static Header find(Stream<Row> rows, Map<Column, String> headingsByColumn) {
         return Stream.concat(Stream.of(new Row(0, List.of())), rows.takeWhile(row -> row.number() <= MAX_ROW_NUMBER))
                 .map(row -> new Header(row, headingsByColumn))
-                .min(Comparator.comparingInt(
-                        header -> header.listMissingColumns().size()))
+                .min(BY_MISSING_COUNT)
                 .orElseThrow();
     }
 
     /** The number of the result is 0 if no row has a required column. */
     Row getRow() {
         return row;
+    }
+
+    int getColumnCount() {
+        return names.size();
     }
 
     /** Returns the index of {@code column}, or -1. */

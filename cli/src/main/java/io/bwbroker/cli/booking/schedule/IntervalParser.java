@@ -7,8 +7,10 @@ import io.bwbroker.cli.support.text.TimeText;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ final class IntervalParser {
     private final Header header;
     private final CellReader cells;
     private final TimeParser timeParser;
+    private final Set<Bound> earlierBounds = new HashSet<>();
 
     IntervalParser(Header header, CellReader cells, TimeParser timeParser) {
         this.header = header;
@@ -75,7 +78,7 @@ final class IntervalParser {
         } else if (dateInherited) {
             date = start == null ? null : start.date();
         } else if (header.hasColumn(dateColumn)) {
-            date = cells.parseCell(row, dateColumn, this::parseDateCell);
+            date = parseDateCell(row, dateColumn);
         } else {
             date = cells.parseCell(row, column, _ -> {
                 throw new InvalidValueException("has no date; add it, or add a column named date");
@@ -92,8 +95,33 @@ final class IntervalParser {
             Instant instant = start != null && dateInherited
                     ? resolveEndWithoutDate(start, time, zone)
                     : timeParser.resolveTime(date, time, zone);
-            return new Bound(instant, date, time, zone);
+            Bound bound = new Bound(instant, date, time, zone);
+            if (row.getValue(header.getIndex(column)).display() == Row.Display.TIME_ONLY) {
+                checkHiddenDate(row, dateColumn, bound, start);
+            }
+            earlierBounds.add(bound);
+            return bound;
         });
+    }
+
+    /** Throws if the cell of {@code bound}, which shows only a time of day, stores another day than the sheet shows. */
+    private void checkHiddenDate(Row row, Column dateColumn, Bound bound, @Nullable Bound start)
+            throws InvalidValueException {
+        LocalDate storedDate = bound.date().plusDays(bound.time().timeOfDay().toDays());
+        boolean consistent;
+        if (cells.getCell(row, dateColumn).isEmpty()) {
+            consistent = start == null
+                    || Duration.between(start.instant(), bound.instant()).toDays() == 0;
+        } else {
+            // A formula that continues an earlier row, which ends at 24:30, proves that the next day is meant.
+            consistent = storedDate.equals(parseDateCell(row, dateColumn))
+                    || (bound.time().date() == null && earlierBounds.contains(bound));
+        }
+        if (!consistent) {
+            throw new InvalidValueException(
+                    "is ambiguous: its format hides that it is on %s, and the row shows another date; type the time again, and check the date",
+                    storedDate);
+        }
     }
 
     /** Returns the most specific zone that the file gives, or null for that of {@code --timezone}. */
@@ -153,10 +181,13 @@ final class IntervalParser {
     }
 
     /** Spreadsheets export a date with the time 00:00. */
-    private LocalDate parseDateCell(String cell) throws InvalidValueException {
-        TimeText time = TimeText.split(cell);
-        String date = time != null && time.timeOfDay().isZero() ? time.date() : null;
-        return timeParser.parseDate(date != null ? date : cell);
+    private @Nullable LocalDate parseDateCell(Row row, Column column) {
+        boolean timeHidden = row.getValue(header.getIndex(column)).display() == Row.Display.DATE_ONLY;
+        return cells.parseCell(row, column, cell -> {
+            TimeText time = TimeText.split(cell);
+            String date = time != null && (timeHidden || time.timeOfDay().isZero()) ? time.date() : null;
+            return timeParser.parseDate(date != null ? date : cell);
+        });
     }
 
     private Duration parseDuration(String cell) throws InvalidValueException {

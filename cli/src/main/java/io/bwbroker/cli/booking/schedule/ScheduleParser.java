@@ -2,6 +2,8 @@ package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.booking.schedule.IntervalParser.Interval;
 import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeParser;
 import io.bwbroker.core.model.names.Identifiers;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,12 @@ final class ScheduleParser {
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub-?)?totals?:?");
     private static final Pattern CANCELLED_STATUS = Pattern.compile("(?i)cancell?ed|postponed");
 
+    /** Matches the label names that a reader would take for an instruction. As labels, they would have no effect. */
+    private static final Pattern OPTION_NAME = Pattern.compile(
+            "(max(imum)?[._-]*(price|cost)|price[_-]?(limit|cap)|reroute).*|diverse_from|extends|replaces|protectable|protected|path");
+
     private final Table table;
+    private final Supplier<String> currency;
     private final RowErrors errors;
     private final CellReader cells;
     private final IntervalParser intervalParser;
@@ -27,7 +35,13 @@ final class ScheduleParser {
     private final Map<String, Long> rowNumbersByRequestId = new HashMap<>();
     private final List<Row> noteRows = new ArrayList<>();
 
-    ScheduleParser(Table table, TimeParser timeParser, @Nullable Character decimalSeparator, RowErrors errors) {
+    ScheduleParser(
+            Table table,
+            TimeParser timeParser,
+            @Nullable Character decimalSeparator,
+            Supplier<String> currency,
+            RowErrors errors) {
+        this.currency = currency;
         this.table = table;
         this.errors = errors;
         this.cells = new CellReader(table, errors);
@@ -47,11 +61,21 @@ final class ScheduleParser {
                 noteRows.add(row);
                 continue;
             }
-            ScheduleRow parsedRow = hasFeedCells(row) && !isCancelled(row) ? parseRow(row) : null;
+            ScheduleRow parsedRow =
+                    hasReliableCells(row) && hasFeedCells(row) && !isCancelled(row) ? parseRow(row) : null;
             if (parsedRow != null) {
                 rows.add(parsedRow);
             }
         }
+        hasReliableCells(table.header().getRow());
+        table.header().listOtherNames(List.of(Column.values())).stream()
+                .filter(heading ->
+                        OPTION_NAME.matcher(Labels.normalizeName(heading)).matches())
+                .forEach(heading -> errors.add(
+                        table.header().getRow().number(),
+                        heading,
+                        "the column '%s' would only become a label; select it with --column NAME=HEADING, or rename it"
+                                .formatted(heading)));
         List<String> duplicates = new ArrayList<>(table.header().listDuplicateColumns());
         duplicates.removeIf(name -> Collections.frequency(listIgnoredColumns(), name) > 1);
         if (!duplicates.isEmpty()) {
@@ -82,7 +106,7 @@ final class ScheduleParser {
                         .allMatch(column -> cells.getCell(row, column).isEmpty());
         return total
                 || (values.size() == 1
-                        && row.cells().size() >= table.header().getRow().cells().size()
+                        && row.cells().size() >= table.header().getColumnCount()
                         && !Identifiers.isValidRequestId(cells.getCell(row, Column.REQUEST_ID)));
     }
 
@@ -99,9 +123,29 @@ final class ScheduleParser {
         return cancelled;
     }
 
+    private boolean hasReliableCells(Row row) {
+        for (Row.Value value : row.values()) {
+            if (value.display() == Row.Display.STRUCK) {
+                errors.addFormatted(
+                        row.number(),
+                        "'%s' has strikethrough text; delete the text or the row, or remove the strikethrough",
+                        value.text());
+                return false;
+            }
+            if (value.display() == Row.Display.UNCALCULATED) {
+                errors.addFormatted(
+                        row.number(),
+                        "the formula '%s' has no calculated result; recalculate the workbook in a spreadsheet program, and save it",
+                        value.text());
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Reports one error for a row in which every cell would have one. */
     private boolean hasFeedCells(Row row) {
-        int columnCount = table.header().getRow().cells().size();
+        int columnCount = table.header().getColumnCount();
         if (row.cells().stream().skip(columnCount).anyMatch(cell -> !cell.isEmpty())) {
             errors.addFormatted(
                     row.number(),
@@ -116,6 +160,15 @@ final class ScheduleParser {
                     row.number(), "it has only one value; complete it, or remove it if it is a heading or a note");
             return false;
         }
+        if (row.cells().size() < columnCount) {
+            errors.addFormatted(
+                    row.number(),
+                    "it has only %d of the header's %d cells; the file may be truncated. An empty cell also needs its '%c'",
+                    row.cells().size(),
+                    columnCount,
+                    table.delimiter());
+            return false;
+        }
         return true;
     }
 
@@ -125,8 +178,9 @@ final class ScheduleParser {
         String destination = cells.parseCell(row, Column.DESTINATION, cell -> cell);
         Long mbps = cells.parseCell(row, Column.BANDWIDTH, bandwidthParser::parseMbps);
         Interval interval = intervalParser.parseInterval(row);
-        boolean backup = !cells.getCell(row, Column.BACKUP).isEmpty()
-                && Boolean.TRUE.equals(cells.parseCell(row, Column.BACKUP, ScheduleParser::parseFlag));
+        boolean backup = Boolean.TRUE.equals(cells.parseOptionalCell(row, Column.BACKUP, ScheduleParser::parseFlag));
+        Long maxPriceMicros = cells.parseOptionalCell(row, Column.MAX_PRICE, this::parsePrice);
+        Integer reroutePercent = cells.parseOptionalCell(row, Column.REROUTE_PERCENT, Quantities::parsePercent);
         if (requestId != null && registerRequestId(row, requestId) && backup) {
             registerRequestId(row, requestId + BookCommand.BACKUP_SUFFIX);
         }
@@ -139,7 +193,17 @@ final class ScheduleParser {
         return requestId == null || source == null || destination == null || mbps == null || interval == null
                 ? null
                 : new ScheduleRow(
-                        row.number(), requestId, source, destination, mbps, interval.start(), interval.end(), backup);
+                        row.number(),
+                        requestId,
+                        source,
+                        destination,
+                        mbps,
+                        interval.start(),
+                        interval.end(),
+                        backup,
+                        maxPriceMicros,
+                        reroutePercent,
+                        Map.of());
     }
 
     /** Returns whether {@code requestId} is new. */
@@ -155,6 +219,14 @@ final class ScheduleParser {
             errors.addFormatted(row.number(), "the backup's request ID '%s' exceeds 128 characters", requestId);
         }
         return firstRowNumber == null;
+    }
+
+    private long parsePrice(String cell) throws InvalidValueException {
+        String unit = table.header().getQualifier(Column.MAX_PRICE);
+        if (!Quantities.removeCurrency(unit, currency.get()).isEmpty()) {
+            throw new InvalidValueException("has the unit %s, but prices are in %s", unit, currency.get());
+        }
+        return Quantities.parsePriceAsMicros(cell, currency.get());
     }
 
     private static String parseRequestId(String cell) throws InvalidValueException {

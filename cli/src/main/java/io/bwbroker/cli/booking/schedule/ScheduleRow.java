@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One feed of a schedule. {@code number} is its row in the file, counted from 1 with title and empty rows. */
 record ScheduleRow(
@@ -21,6 +22,8 @@ record ScheduleRow(
         Instant start,
         Instant end,
         boolean backup,
+        @Nullable Long maxPriceMicros,
+        @Nullable Integer reroutePercent,
         Map<String, String> labels) {
     /** The longest delay between the arrival of a replacement and a start that counts as "from now". */
     private static final Duration MAX_SETUP_DELAY = Duration.ofSeconds(1);
@@ -34,15 +37,37 @@ record ScheduleRow(
             Instant start,
             Instant end,
             boolean backup) {
-        this(number, requestId, source, destination, mbps, start, end, backup, Map.of());
+        this(number, requestId, source, destination, mbps, start, end, backup, null, null, Map.of());
     }
 
     ScheduleRow withLabels(Map<String, String> newLabels) {
-        return new ScheduleRow(number, requestId, source, destination, mbps, start, end, backup, newLabels);
+        return new ScheduleRow(
+                number,
+                requestId,
+                source,
+                destination,
+                mbps,
+                start,
+                end,
+                backup,
+                maxPriceMicros,
+                reroutePercent,
+                newLabels);
     }
 
     ScheduleRow withSites(String newSource, String newDestination) {
-        return new ScheduleRow(number, requestId, newSource, newDestination, mbps, start, end, backup, labels);
+        return new ScheduleRow(
+                number,
+                requestId,
+                newSource,
+                newDestination,
+                mbps,
+                start,
+                end,
+                backup,
+                maxPriceMicros,
+                reroutePercent,
+                labels);
     }
 
     String getBackupRequestId() {
@@ -99,6 +124,7 @@ record ScheduleRow(
         return ReservationRequest.between(source, destination, mbps)
                 .start(start)
                 .end(end)
+                .maxPriceMicros(maxPriceMicros)
                 .labels(labels);
     }
 }

@@ -55,7 +55,7 @@ record Table(char delimiter, Header header, List<Row> rows) {
                 allRows.stream()
                         .filter(row -> row.number() > headerRow.number()
                                 && !row.isEmpty()
-                                && !row.cells().equals(headerRow.cells()))
+                                && !row.removeTrailingEmptyCells().cells().equals(headerRow.cells()))
                         .toList());
     }
 

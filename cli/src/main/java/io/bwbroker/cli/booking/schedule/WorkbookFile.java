@@ -1,118 +1,183 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.ReadingOptions;
-import org.dhatim.fastexcel.reader.Sheet;
-import org.dhatim.fastexcel.reader.SheetVisibility;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a schedule from an .xlsx file. */
+/** Finds the worksheet with the schedule in an .xlsx file, and lays its cells out as a table. */
 final class WorkbookFile {
-    private static final long MAX_UNPACKED_BYTES = 256L << 20;
     /** Formatting can extend a row to 16,384 empty cells. */
     private static final int MAX_COLUMN_COUNT = 256;
+
+    private static final Pattern REFERENCE = Pattern.compile("([A-Z]{1,3})(\\d{1,7})");
+
+    private record Position(int columnIndex, long rowNumber) {}
 
     private WorkbookFile() {}
 
     static Table readTable(Path file, byte[] content, Table.Options options) {
         try (ZipFile archive = ZipFile.builder().setByteArray(content).get()) {
-            List<ZipArchiveEntry> entries = Collections.list(archive.getEntries());
-            if (entries.stream().mapToLong(ZipArchiveEntry::getSize).sum() > MAX_UNPACKED_BYTES) {
-                throw new CommandException(
-                        file + " exceeds " + (MAX_UNPACKED_BYTES >> 20) + " MiB when unpacked; split it");
-            }
-            // Styles are optional in the format, but the library fails if it is asked for absent ones.
-            boolean hasStyles =
-                    entries.stream().anyMatch(entry -> entry.getName().endsWith("styles.xml"));
-            try (var workbook =
-                    new ReadableWorkbook(new ByteArrayInputStream(content), new ReadingOptions(hasStyles, true))) {
-                return readTable(file, archive, listSheets(file, workbook, options.sheetName()), options);
-            }
+            return readTable(file, archive, options);
         } catch (CommandException failure) {
             throw failure;
         } catch (IOException | XMLStreamException | RuntimeException failure) {
             throw new CommandException(
-                    "cannot read %s as an .xlsx workbook (%s); save it again as .xlsx or CSV"
-                            .formatted(file, Formats.escapeControlCharacters(String.valueOf(failure.getMessage()))),
+                    Formats.escapeControlCharacters(
+                            "cannot read %s as an .xlsx workbook (%s); save it again as .xlsx or CSV"
+                                    .formatted(
+                                            file,
+                                            Throwables.getRootCause(failure).getMessage())),
                     failure);
         }
     }
 
-    private static Table readTable(Path file, ZipFile archive, List<Sheet> sheets, Table.Options options)
+    private static Table readTable(Path file, ZipFile archive, Table.Options options)
             throws IOException, XMLStreamException {
-        Map<Sheet, Header> headers = new LinkedHashMap<>();
-        for (Sheet sheet : sheets) {
-            try (Stream<Row> rows = streamRows(sheet)) {
-                headers.put(sheet, Header.find(rows, options.headingsByColumn()));
+        String workbookPath = Collections.list(archive.getEntries()).stream()
+                .map(ZipArchiveEntry::getName)
+                .filter(name -> name.matches("(.*/)?workbook\\d*\\.xml"))
+                .findFirst()
+                .orElseThrow(() -> new IOException("workbook.xml is missing"));
+        // The keys are the IDs of the relationships, and the last segments of their types, such as "/styles".
+        Map<String, String> paths = new HashMap<>();
+        for (XmlElement relationship : readPart(archive, workbookPath.replaceFirst("[^/]+$", "_rels/$0.rels"))
+                .children()) {
+            String path = Path.of("/" + workbookPath)
+                    .resolveSibling(relationship.getAttribute("Target"))
+                    .normalize()
+                    .toString()
+                    .substring(1);
+            paths.put(relationship.getAttribute("Id"), path);
+            paths.put(relationship.getAttribute("Type").replaceFirst(".*/", "/"), path);
+        }
+        XmlElement workbook = readPart(archive, workbookPath);
+        WorkbookCells cells = new WorkbookCells(
+                workbook, readPart(archive, paths.get("/styles")), readPart(archive, paths.get("/sharedStrings")));
+        Map<String, Table> tablesByName = new LinkedHashMap<>();
+        List<Header> headers = new ArrayList<>();
+        for (XmlElement sheet : selectSheets(file, workbook.getChild("sheets").children(), options.sheetName())) {
+            XmlElement worksheet = readPart(archive, paths.get(sheet.getAttribute("id")));
+            Header header = Header.find(streamRows(worksheet, cells, MAX_COLUMN_COUNT), options.headingsByColumn());
+            headers.add(header);
+            if (header.listMissingColumns().isEmpty()) {
+                // Unlike in a CSV file, a cell beyond the header cannot be the result of a missing quote.
+                tablesByName.put(
+                        sheet.getAttribute("name"),
+                        Table.create(',', header, readRows(worksheet, cells, header.getColumnCount())));
             }
         }
-        Header header = headers.values().stream()
-                .min(Comparator.comparingInt(
-                        candidate -> candidate.listMissingColumns().size()))
-                .orElseThrow();
-        Table.checkHeader(file, header);
-        headers.values().removeIf(candidate -> !candidate.listMissingColumns().isEmpty());
-        if (headers.size() > 1) {
-            throw new CommandException(
-                    file + " has several schedules; pass --sheet with one of: " + joinNames(headers.keySet().stream()));
+        Table.checkHeader(file, Collections.min(headers, Header.BY_MISSING_COUNT));
+        if (tablesByName.size() > 1) {
+            throw new CommandException(Formats.escapeControlCharacters(file
+                    + " has several schedules; pass --sheet with one of: " + String.join(", ", tablesByName.keySet())));
         }
-        Sheet sheet = headers.keySet().iterator().next();
-        int columnCount = header.getRow().cells().size();
-        try (Stream<Row> rows = streamRows(sheet)) {
-            // Unlike in a CSV file, a cell beyond the header cannot be the result of a missing quote.
-            Table table = Table.create(
-                    ',',
-                    header,
-                    rows.map(row -> new Row(
-                                    row.number(),
-                                    IntStream.range(0, columnCount)
-                                            .mapToObj(row::getCell)
-                                            .toList()))
-                            .filter(row -> !row.isEmpty())
-                            .toList());
-            return new Table(',', header, MergedCells.fillRows(table.rows(), archive, sheet));
+        return tablesByName.values().iterator().next();
+    }
+
+    /** A null {@code path} stands for an optional part that the workbook lacks. */
+    private static XmlElement readPart(ZipFile archive, @Nullable String path) throws IOException, XMLStreamException {
+        if (path == null) {
+            return XmlElement.ABSENT;
+        }
+        try (InputStream input =
+                archive.getInputStream(Objects.requireNonNull(archive.getEntry(path), path + " is missing"))) {
+            return XmlElement.parseDocument(input);
         }
     }
 
-    private static List<Sheet> listSheets(Path file, ReadableWorkbook workbook, @Nullable String sheetName) {
-        if (sheetName == null) {
-            return workbook.getSheets()
-                    .filter(sheet -> sheet.getVisibility() == SheetVisibility.VISIBLE)
+    private static List<XmlElement> selectSheets(Path file, List<XmlElement> sheets, @Nullable String name) {
+        List<XmlElement> selected = sheets.stream()
+                .filter(sheet -> name == null
+                        ? sheet.getAttribute("state").matches("|visible")
+                        : name.equals(sheet.getAttribute("name")))
+                .toList();
+        if (selected.isEmpty()) {
+            throw new CommandException(Formats.escapeControlCharacters("%s has no %s; --sheet must be one of: %s"
+                    .formatted(
+                            file,
+                            name == null ? "visible sheet" : "sheet '" + name + "'",
+                            String.join(", ", Lists.transform(sheets, sheet -> sheet.getAttribute("name"))))));
+        }
+        return selected;
+    }
+
+    /** Returns the non-empty rows. The first cell of each merged range, which alone has a value, is copied to its other rows. */
+    private static List<Row> readRows(XmlElement worksheet, WorkbookCells cells, int columnCount) throws IOException {
+        NavigableMap<Long, Row> rows = new TreeMap<>();
+        streamRows(worksheet, cells, columnCount).filter(row -> !row.isEmpty()).forEach(row -> {
+            rows.put(row.number(), row);
+            Preconditions.checkArgument(
+                    rows.size() * columnCount <= XmlElement.MAX_COUNT,
+                    "the table exceeds %s cells",
+                    XmlElement.MAX_COUNT);
+        });
+        int mergedCount = 0;
+        for (XmlElement range : worksheet.getChild("mergeCells").children()) {
+            List<Position> corners = Stream.of(range.getAttribute("ref").split(":"))
+                    .map(WorkbookFile::parseReference)
                     .toList();
+            Row first = rows.get(corners.getFirst().rowNumber());
+            int index = corners.getFirst().columnIndex();
+            if (first != null && index < columnCount) {
+                for (Row row : rows.subMap(
+                                first.number(), false, corners.getLast().rowNumber(), true)
+                        .values()) {
+                    row.values().set(index, first.values().get(index));
+                    if (++mergedCount > XmlElement.MAX_COUNT) {
+                        throw new IOException("the merged ranges overlap");
+                    }
+                }
+            }
         }
-        return List.of(workbook.findSheet(sheetName)
-                .orElseThrow(() -> new CommandException("%s has no sheet '%s'; --sheet must be one of: %s"
-                        .formatted(file, sheetName, joinNames(workbook.getSheets())))));
+        return List.copyOf(rows.values());
     }
 
-    private static Stream<Row> streamRows(Sheet sheet) throws IOException {
-        // The row number is optional in the file, and the library then counts from 0.
+    /** A row or cell without a reference follows the previous one. */
+    private static Stream<Row> streamRows(XmlElement worksheet, WorkbookCells cells, int columnCount) {
         AtomicLong lastNumber = new AtomicLong();
-        return sheet.openStream()
-                .map(row -> Row.create(
-                        lastNumber.updateAndGet(last -> Math.max(last + 1, row.getRowNum())),
-                        IntStream.range(0, Math.min(row.getCellCount(), MAX_COLUMN_COUNT))
-                                .mapToObj(index -> WorkbookCells.formatCell(row.getCell(index)))));
+        return worksheet.getChild("sheetData").streamChildren("row").map(row -> {
+            List<Row.Value> values = new ArrayList<>(Collections.nCopies(columnCount, Row.Value.EMPTY));
+            int index = -1;
+            for (XmlElement cell : row.children()) {
+                String reference = cell.getAttribute("r");
+                index = reference.isEmpty()
+                        ? index + 1
+                        : parseReference(reference).columnIndex();
+                if (index < columnCount) {
+                    values.set(index, cells.readValue(cell));
+                }
+            }
+            return new Row(lastNumber.updateAndGet(last -> Math.max(last + 1, row.getNumber("r"))), values);
+        });
     }
 
-    private static String joinNames(Stream<Sheet> sheets) {
-        return Formats.escapeControlCharacters(
-                String.join(", ", sheets.map(Sheet::getName).toList()));
+    private static Position parseReference(String reference) {
+        Matcher parts = REFERENCE.matcher(reference);
+        Preconditions.checkArgument(parts.matches(), "the cell reference %s is not within A1:XFD1048576", reference);
+        return new Position(
+                parts.group(1).chars().reduce(0, (sum, letter) -> sum * 26 + letter - 'A' + 1) - 1,
+                Long.parseLong(parts.group(2)));
     }
 }

@@ -2,6 +2,8 @@ package io.bwbroker.cli.support.text;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,6 +21,8 @@ public final class Quantities {
 
     private static final Pattern MINUTES_WITHOUT_UNIT = Pattern.compile("^\\d+ ?h ?[0-5]\\d$");
 
+    private static final Map<String, String> CURRENCY_SYMBOLS = Map.of("USD", "$", "EUR", "\u20AC", "GBP", "\u00A3");
+
     private Quantities() {}
 
     /** Returns the Mbps in a number of Gbps with a decimal point. */
@@ -33,6 +37,35 @@ public final class Quantities {
     /** Returns the micros in a number of whole currency units with a decimal point. */
     public static long parseAmountAsMicros(String text) throws InvalidValueException {
         return parseScaled(text, 6);
+    }
+
+    /** Reads a price as spreadsheets show it, such as {@code $1,250.00} or {@code 99,50 EUR}, in {@code currency} only. */
+    public static long parsePriceAsMicros(String text, String currency) throws InvalidValueException {
+        String number = removeCurrency(text, currency);
+        if (!number.matches("[\\d.,]+")) {
+            throw new InvalidValueException("is not an amount in %s, such as 250.00", currency);
+        }
+        if (number.matches("[1-9]\\d{0,2}[.,]\\d{3}")) {
+            throw new InvalidValueException(
+                    "is ambiguous: it can have decimals or thousands; write two decimals, or none");
+        }
+        boolean grouped = number.matches("\\d{1,3}((,\\d{3})+\\.|(\\.\\d{3})+,)\\d+");
+        return parseAmountAsMicros((grouped ? number.replaceAll("[.,](?=.*[.,])", "") : number).replace(',', '.'));
+    }
+
+    /** Returns {@code text} without spaces, and without the code and the symbol of {@code currency}. */
+    public static String removeCurrency(String text, String currency) {
+        return text.toUpperCase(Locale.ROOT)
+                .replace(currency, "")
+                .replace(CURRENCY_SYMBOLS.getOrDefault(currency, ""), "")
+                .replace(" ", "");
+    }
+
+    public static int parsePercent(String text) throws InvalidValueException {
+        if (!text.matches("\\d{1,4}([.,]00?)? ?%?")) {
+            throw new InvalidValueException("is not a whole percentage such as 50 or 50%%");
+        }
+        return Integer.parseInt(text.replaceFirst("\\D.*", ""));
     }
 
     /** Reads text such as {@code 3h}, {@code 1h30m}, {@code 90 min}, {@code 1.5 hours}, {@code 2:30} or {@code PT3H}. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A written time, split into its parts.
  *
  * @param date null if the text has only a time of day
- * @param timeOfDay the wall-clock time since midnight, up to 24 hours
+ * @param timeOfDay the wall-clock time since midnight, up to 24 hours, or 36 without a {@code date}
  * @param hasMeridiem whether the text has AM or PM
  * @param zone an offset, a zone ID or an abbreviation, or null
  */
@@ -23,9 +23,9 @@ public record TimeText(
         boolean hasMeridiem,
         @Nullable String zone) {
     /** A lone hour needs a suffix, and 0.50 is a spreadsheet's fraction of a day. */
-    private static final String CLOCK = "(?!0\\.)(?<hour>\\d\\d?)(?=[:.]\\d\\d| ?(?:[AP]\\.?M|H|UHR))"
+    private static final String CLOCK = "(?!0\\.)(?<hour>\\d\\d?)(?=[:.]\\d\\d| ?(?:[AP]\\.?M|[AP]\\b|H|UHR))"
             + "(?:(?:[:.]| ?H ?)(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?)?"
-            + "(?: *(?<meridiem>[AP])\\.?M\\b\\.?| ?(?:HRS?|H|UHR)\\b)?";
+            + "(?: *(?<meridiem>[AP])(?:\\.?M)?\\b\\.?| ?(?:HRS?|H|UHR)\\b)?";
 
     private static final String COMPACT_CLOCK = "(?<hour>\\d\\d)(?<minute>\\d\\d)(?<second>\\d\\d)?";
     /** A zone name after an offset, as JavaScript and Java print it, adds nothing. */
@@ -97,8 +97,11 @@ public record TimeText(
             hour = hour % 12 + (meridiem.equalsIgnoreCase("P") ? 12 : 0);
         }
         Duration timeOfDay = Duration.ofHours(hour).plusMinutes(minute).plusSeconds(second);
-        if (minute > 59 || second > 59 || timeOfDay.compareTo(Duration.ofDays(1)) > 0) {
-            throw new InvalidValueException("is not a valid time: the time of day must be from 00:00 to 24:00");
+        // Broadcast schedules write 25:30 for a time after midnight that belongs to the previous date.
+        int maxHour = findGroup(match, "date") == null && match.group().contains(":") ? 36 : 24;
+        if (minute > 59 || second > 59 || timeOfDay.compareTo(Duration.ofHours(maxHour)) > 0) {
+            throw new InvalidValueException(
+                    "is not a valid time: the time of day must be from 00:00 to %d:00", maxHour);
         }
         return timeOfDay;
     }

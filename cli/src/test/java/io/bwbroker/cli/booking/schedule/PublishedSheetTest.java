@@ -55,6 +55,10 @@ class PublishedSheetTest {
             date,start,end date,end | 2028-02-19,7pm ET,2028-02-20,1am | 2028-02-20T00:00 | 2028-02-20T06:00
             start_utc,end_utc | 2028-07-19 15:00,2028-07-19 17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
             date,start,end,Time Zone | 2028-02-19,15:00,17:00,Asia/Tokyo | 2028-02-19T06:00 | 2028-02-19T08:00
+            date,start,end | 2028-02-19,7:30p,11p | 2028-02-19T19:30 | 2028-02-19T23:00
+            date,start,end | 2028-02-19,11:30a PT,1:30 P | 2028-02-19T19:30 | 2028-02-19T21:30
+            date,start,end | 2028-02-19,24:30,26:00 | 2028-02-20T00:30 | 2028-02-20T02:00
+            date,start,end | 2028-02-19,24:30,01:30 | 2028-02-20T00:30 | 2028-02-20T01:30
             start,duration | 2028-02-19 15:00,2:30 | 2028-02-19T15:00 | 2028-02-19T17:30
             start,duration | 2028-02-19 15:00,1 hr 45 mins | 2028-02-19T15:00 | 2028-02-19T16:45
             start,duration | 2028-02-19 15:00,PT2H | 2028-02-19T15:00 | 2028-02-19T17:00
@@ -123,6 +127,39 @@ class PublishedSheetTest {
         assertThat(rows.stream().map(ScheduleRow::mbps).findFirst().orElse(null))
                 .isEqualTo(expectedMbps);
         assertThat(errors.listMessages()).hasSize(expectedMbps == null ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Max price        | 250       | 250000000
+            Max. price (USD) | $1,250.50 | 1250500000
+            Price limit      | 1.250,50 usd | 1250500000
+            max_price        | 0.005     | 5000
+            Max price        | 1,250     |
+            Max price        | 250 EUR   |
+            Max price (EUR)  | 250       |
+            Max price (000)  | 250       |
+            Max price        | -5        |
+            max_price_micros | 250       |
+            Max price USD    | 250       |
+            diverse_from     | m0        |
+            """)
+    void readsThePriceLimitExactlyOrReportsAnError(String column, String cell, Long expectedMicros) throws IOException {
+        List<ScheduleRow> rows =
+                parseText(FEED_HEADER + "start,end,%s\nm1,a,b,6,%s,\"%s\"".formatted(column, TIMES, cell));
+
+        assertThat(rows.getFirst().maxPriceMicros()).isEqualTo(expectedMicros);
+        assertThat(errors.listMessages()).hasSize(expectedMicros == null ? 1 : 0);
+    }
+
+    @Test
+    void rejectsARowThatIsTruncatedBeforeItsLastCell() throws IOException {
+        assertThat(parseText(FEED_HEADER + "start,end,backup\nm1,a,b,6," + TIMES))
+                .isEmpty();
+        assertThat(errors.listMessages())
+                .singleElement()
+                .asString()
+                .startsWith("row 2: it has only 6 of the header's 7 cells");
     }
 
     @Test
@@ -305,6 +342,7 @@ class PublishedSheetTest {
                         Table.read(file, new Table.Options(sheetName, headingsByColumn)),
                         new TimeParser(zone, null),
                         null,
+                        () -> "USD",
                         errors)
                 .parseRows();
     }

@@ -42,7 +42,7 @@ class ScheduleParserTest {
 
     @Test
     void readsUtf16WithTabs() throws IOException {
-        String text = ("\uFEFF" + HEADER + "m1,a,b,1.485," + TIMES).replace(',', '\t');
+        String text = ("\uFEFF" + HEADER + "m1,a,b,1.485," + TIMES + ",").replace(',', '\t');
 
         assertThat(parseRows(text.getBytes(UTF_16LE), null))
                 .containsExactly(new ScheduleRow(2, "m1", "a", "b", 1485, START, END, false));
@@ -61,7 +61,7 @@ class ScheduleParserTest {
     void acceptsThreeDecimalsOnlyAfterTheDecimalSeparator(
             char delimiter, String gbps, String otherGbps, Character decimalSeparator, Long expectedMbps)
             throws IOException {
-        String text = (HEADER + "m1,a,b,\"%s\"," + TIMES + "\nm2,a,b,\"%s\"," + TIMES).replace(',', delimiter);
+        String text = (HEADER + "m1,a,b,\"%s\"," + TIMES + ",\nm2,a,b,\"%s\"," + TIMES + ",").replace(',', delimiter);
 
         List<ScheduleRow> rows = parseRows(text.formatted(gbps, otherGbps).getBytes(UTF_8), decimalSeparator);
 
@@ -81,8 +81,8 @@ class ScheduleParserTest {
                 m1,a,b,6,TIMES,yes
 
                 m1,a,a,NaN,TIMES,maybe
-                m1:backup,,b,0.0001,TIMES
-                =x\u001b,a,b,0,2027-03-06T19:45Z,2027-03-06T19:45Z
+                m1:backup,,b,0.0001,TIMES,
+                =x\u001b,a,b,0,2027-03-06T19:45Z,2027-03-06T19:45Z,
                 m2,a,b,2,5,TIMES,no
                 """.replace("TIMES", TIMES);
 
@@ -118,6 +118,6 @@ class ScheduleParserTest {
 
     private List<ScheduleRow> parseRows(byte[] content, Character decimalSeparator) throws IOException {
         Table table = Table.read(Files.write(directory.resolve("s.csv"), content), new Table.Options(null, Map.of()));
-        return new ScheduleParser(table, new TimeParser(null, null), decimalSeparator, errors).parseRows();
+        return new ScheduleParser(table, new TimeParser(null, null), decimalSeparator, () -> "USD", errors).parseRows();
     }
 }

@@ -213,7 +213,9 @@ class MatchDayIT {
     private Path writeSchedule(String... rows) throws IOException {
         return Files.write(
                 directory.resolve("schedule.csv"),
-                Stream.concat(Stream.of("request_id,source,destination,gbps,start,end,backup"), Stream.of(rows))
+                Stream.concat(
+                                Stream.of("request_id,source,destination,gbps,start,end,backup"),
+                                Stream.of(rows).map(row -> row.endsWith("Z") ? row + ",no" : row))
                         .toList());
     }
 
