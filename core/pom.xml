@@ -49,6 +49,46 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Agrona's buffers need a JVM flag that opens jdk.internal.misc, so the generated codecs get FlatBuffer instead. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <id>generate-flat-codecs</id>
+            <phase>generate-sources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <delete dir="${project.build.directory}/sbe"/>
+                <java classname="uk.co.real_logic.sbe.SbeTool" classpathref="maven.plugin.classpath" fork="true" failonerror="true">
+                  <jvmarg line="-XX:TieredStopAtLevel=1 --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"/>
+                  <sysproperty key="sbe.output.dir" value="${project.build.directory}/sbe"/>
+                  <sysproperty key="sbe.validation.suppress.output" value="true"/>
+                  <arg file="src/main/sbe/flat.xml"/>
+                </java>
+                <replaceregexp match="(org\.agrona\.)?(Mutable)?DirectBuffer" replace="io.bwbroker.proto.flat.FlatBuffer" flags="g">
+                  <fileset dir="${project.build.directory}/sbe"/>
+                </replaceregexp>
+                <copy todir="${project.build.directory}/generated-sources/protobuf" overwrite="true">
+                  <fileset dir="${project.build.directory}/sbe" excludes="**/package-info.java">
+                    <different targetdir="${project.build.directory}/generated-sources/protobuf"/>
+                  </fileset>
+                </copy>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+        <dependencies>
+          <dependency>
+            <groupId>uk.co.real-logic</groupId>
+            <artifactId>sbe-tool</artifactId>
+            <version>1.38.1</version>
+          </dependency>
+        </dependencies>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -37,7 +37,7 @@ class ArchitectureTest {
 
     /** Every package, lowest first. A package may import only earlier ones, so there is no cycle. */
     private static final List<String> LAYERS = List.of("""
-            core.api core.model.names core.model.store core.model.calendar core.model.routing core.model.tariff
+            core.api core.model.names core.model.codec core.model.store core.model.calendar core.model.routing core.model.tariff
                 core.model.ledger core.admission core.config core.state core.signalling core.origin core.disruption core.recovery
                 core.broker core.broker.warmup
             raft.storage raft.log raft.replica

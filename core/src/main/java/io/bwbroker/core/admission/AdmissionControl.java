@@ -4,12 +4,13 @@ import com.google.common.math.LongMath;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.calendar.LinkRoom;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Rate;
@@ -33,6 +34,9 @@ public final class AdmissionControl {
 
     private final Terms terms;
     private final Tariff tariff;
+    /** An offer with the refund tiers and no price. */
+    private final OfferList offerTemplate;
+
     private final RuleSet rules;
     private final Set<String> deniedCustomers;
     private final Set<String> deniedOrigins;
@@ -45,6 +49,8 @@ public final class AdmissionControl {
     public AdmissionControl(Terms terms, Topology topology, Function<String, LinkCalendar> calendars) {
         this.terms = terms;
         this.tariff = Tariff.parse(terms.getPricing());
+        this.offerTemplate = OfferList.copyOf(List.of(
+                Offer.newBuilder().addAllRefundTiers(terms.getRefundTiersList()).build()));
         this.rules = RuleSet.compile(terms.getAdmission());
         this.deniedCustomers = Set.copyOf(terms.getAdmission().getDeniedCustomersList());
         this.deniedOrigins = Set.copyOf(terms.getAdmission().getDeniedOriginsList());
@@ -59,13 +65,19 @@ public final class AdmissionControl {
 
     /** {@code horizonS} is the time before which the calendars are pruned. The load of {@code replaced} counts as free. */
     public Verdict evaluateAttempt(LocalAttempt local, long horizonS, List<Allocation> replaced) {
-        Allocation.Builder allocation = local.createAllocation();
-        Refusal.Builder refusal = collectOwnLinks(local, allocation);
+        String domain = local.getDomain();
+        Refusal.Builder refusal = checkOwnSegment(local, domain);
         if (refusal == null) {
             refusal = checkPolicy(local, horizonS);
         }
         return refusal == null
-                ? checkPriceAndCapacity(local, allocation.build(), replaced)
+                ? checkPriceAndCapacity(
+                        local,
+                        Load.create(
+                                local,
+                                local.isOrigin() || domain.equals(topology.findLinkOwner(local.getIngress())),
+                                local.isLast() || domain.equals(topology.findLinkOwner(local.getEgress()))),
+                        replaced)
                 : new Verdict.Refused(refusal.build());
     }
 
@@ -89,41 +101,33 @@ public final class AdmissionControl {
                 && (!admission.hasMaxHeldMbpsPerNeighbour() || heldMbps <= admission.getMaxHeldMbpsPerNeighbour());
     }
 
-    /** Validates this domain's segment of the path, and adds the links that it owns to {@code allocation}. */
-    private Refusal.@Nullable Builder collectOwnLinks(LocalAttempt local, Allocation.Builder allocation) {
-        Attempt attempt = local.attempt();
-        for (int linkIndex = local.index() - 1; linkIndex <= local.index(); linkIndex++) {
-            boolean access = linkIndex < 0 || linkIndex == attempt.getLinksCount();
-            String linkId = access
-                    ? (linkIndex < 0 ? attempt.getSource() : attempt.getDestination())
-                    : attempt.getLinks(linkIndex);
-            boolean valid = access
-                    ? local.getDomain().equals(topology.findSiteDomain(linkId))
-                    : attempt.getDomains(linkIndex + 1)
-                            .equals(topology.findNextDomain(attempt.getDomains(linkIndex), linkId));
-            if (!valid) {
-                return local.createRefusal(
-                                Refusal.Reason.NO_ROUTE,
-                                "the directory of " + local.getDomain() + " has no link " + linkId
-                                        + " at this point of the path")
-                        .setLink(linkId);
-            }
-            if (access || local.getDomain().equals(topology.findLinkOwner(linkId))) {
-                allocation.addLinks(linkId);
-            }
+    /** Checks the links or sites on which the path enters and leaves this domain against the directory. */
+    private Refusal.@Nullable Builder checkOwnSegment(LocalAttempt local, String domain) {
+        boolean validIngress = domain.equals(
+                local.isOrigin()
+                        ? topology.findSiteDomain(local.getIngress())
+                        : topology.findNextDomain(local.getUpstreamDomain(), local.getIngress()));
+        boolean validEgress = local.isLast()
+                ? domain.equals(topology.findSiteDomain(local.getEgress()))
+                : local.getDownstreamDomain().equals(topology.findNextDomain(domain, local.getEgress()));
+        if (validIngress && validEgress) {
+            return null;
         }
-        return null;
+        String linkId = validIngress ? local.getEgress() : local.getIngress();
+        return local.createRefusal(
+                        Refusal.Reason.NO_ROUTE,
+                        "the directory of " + domain + " has no link " + linkId + " at this point of the path")
+                .setLink(linkId);
     }
 
     private Refusal.@Nullable Builder checkPolicy(LocalAttempt local, long horizonS) {
-        Attempt attempt = local.attempt();
         Admission admission = terms.getAdmission();
-        long durationS = attempt.getEndS() - attempt.getStartS();
-        if (admission.hasMaxRequestMbps() && attempt.getMbps() > admission.getMaxRequestMbps()) {
+        long durationS = local.getEndS() - local.getStartS();
+        if (admission.hasMaxRequestMbps() && local.getMbps() > admission.getMaxRequestMbps()) {
             return refuseByRule(
                     local,
                     "max_request_mbps",
-                    "does not admit mbps=" + attempt.getMbps() + " above " + admission.getMaxRequestMbps());
+                    "does not admit mbps=" + local.getMbps() + " above " + admission.getMaxRequestMbps());
         }
         if (admission.hasMaxDurationS() && durationS > admission.getMaxDurationS()) {
             return refuseByRule(
@@ -131,20 +135,20 @@ public final class AdmissionControl {
                     "max_duration_s",
                     "does not admit duration_s=" + durationS + " above " + admission.getMaxDurationS());
         }
-        if (deniedCustomers.contains(attempt.getCustomer())) {
-            return refuseByRule(local, "denied_customers", "does not admit the customer " + attempt.getCustomer());
+        if (!deniedCustomers.isEmpty() && deniedCustomers.contains(local.getCustomer())) {
+            return refuseByRule(local, "denied_customers", "does not admit the customer " + local.getCustomer());
         }
-        if (deniedOrigins.contains(attempt.getDomains(0))) {
-            return refuseByRule(local, "denied_origins", "does not admit the origin " + attempt.getDomains(0));
+        if (!deniedOrigins.isEmpty() && deniedOrigins.contains(local.getOrigin())) {
+            return refuseByRule(local, "denied_origins", "does not admit the origin " + local.getOrigin());
         }
-        if (!local.isOrigin() && !isWithinQuota(1, attempt.getMbps())) {
+        if (!local.isOrigin() && !isWithinQuota(1, local.getMbps())) {
             return refuseByRule(
                             local,
                             "hold_quota",
                             "of " + local.getUpstreamDomain() + " is smaller than this one request")
                     .setScope(Refusal.Scope.UPSTREAM);
         }
-        if (attempt.getStartS() < horizonS) {
+        if (local.getStartS() < horizonS) {
             return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");
         }
         RuleSet.Violation violation = rules.findViolation(local);
@@ -154,22 +158,21 @@ public final class AdmissionControl {
                         .setScope(RefusalScopes.fromVariables(violation.variables()));
     }
 
-    private Verdict checkPriceAndCapacity(LocalAttempt local, Allocation allocation, List<Allocation> replaced) {
-        long startS = allocation.getStartS();
-        long endS = allocation.getEndS();
+    private Verdict checkPriceAndCapacity(LocalAttempt local, Load load, List<Allocation> replaced) {
+        long startS = load.startS();
+        long endS = load.endS();
         boolean contended = false;
-        for (int i = 0; i < allocation.getLinksCount(); i++) {
-            String linkId = allocation.getLinks(i);
-            LinkCalendar calendar = calendars.apply(linkId);
-            if (!calendar.hasRoom(startS, endS, allocation.getMbps())) {
+        for (int i = 0; i < load.links().size(); i++) {
+            String linkId = load.links().get(i);
+            if (!calendars.apply(linkId).hasRoom(startS, endS, load.mbps())) {
                 contended = true;
-                if (getRoom(linkId, replaced).getUncommittedMbps(startS, endS) < allocation.getMbps()) {
-                    return new Verdict.Refused(refuseForCapacity(local, allocation, linkId, replaced));
+                if (getRoom(linkId, replaced).getUncommittedMbps(startS, endS) < load.mbps()) {
+                    return new Verdict.Refused(
+                            refuseForCapacity(local, local.createAllocation().build(), linkId, replaced));
                 }
             }
         }
-        long usageMicros =
-                tariff.computeSaturatedUsageMicros(local.getUpstreamDomain(), allocation.getMbps(), startS, endS);
+        long usageMicros = tariff.computeSaturatedUsageMicros(local.getUpstreamDomain(), load.mbps(), startS, endS);
         long priceMicros = LongMath.saturatedAdd(usageMicros, terms.getPricing().getSetupFeeMicros());
         if (priceMicros > Limits.MAX_PRICE_MICROS) {
             return new Verdict.Refused(refuseByRule(
@@ -177,12 +180,8 @@ public final class AdmissionControl {
                     .setScope(ratedNeighbours.isEmpty() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
                     .build());
         }
-        Offer offer = Offer.newBuilder()
-                .setPriceMicros(priceMicros)
-                .setUsageMicros(usageMicros)
-                .addAllRefundTiers(terms.getRefundTiersList())
-                .build();
-        return new Verdict.Admissible(allocation, offer, contended, null, List.of());
+        return new Verdict.Admissible(
+                load, offerTemplate.withFirstPrice(priceMicros, usageMicros), contended, null, List.of());
     }
 
     private Refusal refuseForCapacity(
@@ -195,8 +194,8 @@ public final class AdmissionControl {
         Refusal.Builder refusal =
                 local.createRefusal(Refusal.Reason.CAPACITY, detail).setLink(linkId);
         return local.context().getWantsAlternatives()
-                ? refusal.setAlternatives(getRoom(linkId, replaced)
-                                .findAlternatives(allocation, local.attempt().getArrivalMs() / 1000))
+                ? refusal.setAlternatives(
+                                getRoom(linkId, replaced).findAlternatives(allocation, local.getArrivalMs() / 1000))
                         .build()
                 : refusal.addAllOtherFullLinks(listOtherFullLinks(local, linkId, replaced))
                         .build();
@@ -208,11 +207,11 @@ public final class AdmissionControl {
 
     /** Saves the origin a round for each of them. */
     private List<String> listOtherFullLinks(LocalAttempt local, String refusedLinkId, List<Allocation> replaced) {
-        Attempt attempt = local.attempt();
+
         return topology.listOwnedLinks(local.getDomain()).stream()
                 .filter(linkId -> !linkId.equals(refusedLinkId)
-                        && getRoom(linkId, replaced).getUncommittedMbps(attempt.getStartS(), attempt.getEndS())
-                                < attempt.getMbps())
+                        && getRoom(linkId, replaced).getUncommittedMbps(local.getStartS(), local.getEndS())
+                                < local.getMbps())
                 .limit(RefusalScopes.MAX_OTHER_FULL_LINKS)
                 .toList();
     }

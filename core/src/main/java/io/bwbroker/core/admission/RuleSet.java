@@ -69,7 +69,7 @@ public final class RuleSet {
 
     /** Returns null if every rule admits {@code local}. A rule that cannot be evaluated refuses. */
     public @Nullable Violation findViolation(LocalAttempt local) {
-        int domainCount = local.attempt().getDomainsCount();
+        int domainCount = local.getDomainCount();
         for (CelRule rule : rules) {
             String detail = domainCount > maxDomainCount && rule.readsPath()
                     ? "is too expensive for a path of more than " + maxDomainCount + " domains"

@@ -1,5 +1,7 @@
 package io.bwbroker.core.admission;
 
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Overlap;
@@ -15,15 +17,29 @@ public sealed interface Verdict {
     /**
      * Committed reservations leave room.
      *
+     * @param ownOffer a list of this domain's offer
      * @param contended whether holds are in the way
      * @param replacement present if the attempt replaces an allocation of this domain
      * @param overlaps the load that a hold would borrow, without {@code hold_seq}
      */
     record Admissible(
-            Allocation allocation,
-            Offer offer,
+            Load load,
+            OfferList ownOffer,
             boolean contended,
             @Nullable Replacement replacement,
-            List<Overlap> overlaps)
-            implements Verdict {}
+            List<Overlap> overlaps) implements Verdict {
+        /** Returns the links, bandwidth and interval of {@code load}. */
+        public Allocation allocation() {
+            return Allocation.newBuilder()
+                    .addAllLinks(load.links())
+                    .setMbps(load.mbps())
+                    .setStartS(load.startS())
+                    .setEndS(load.endS())
+                    .build();
+        }
+
+        public Offer offer() {
+            return ownOffer.getFirst();
+        }
+    }
 }

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
@@ -235,7 +236,8 @@ public final class NoticeSender {
         if (index < minIndex || !SignalValidator.isValidDisruption(disruption)) {
             return false;
         }
-        LocalAttempt reporter = new LocalAttempt(local.key(), local.attempt(), index, local.context());
+        LocalAttempt reporter =
+                new LocalAttempt(DecodedAttempt.decodeTrusted(local.getAttemptKey(), index), local.context());
         return List.of("", reporter.getIngress(), reporter.getEgress()).contains(disruption.getLink());
     }
 }

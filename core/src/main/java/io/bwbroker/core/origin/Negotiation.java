@@ -3,6 +3,7 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
@@ -219,14 +220,12 @@ abstract class Negotiation extends Operation {
                 .setEndS(reservation.getEndS())
                 .setArrivalMs(reservation.getArrivalMs())
                 .build();
-        ByteString key = attempt.toByteString();
+        DecodedAttempt decoded = DecodedAttempt.encodeAtOrigin(attempt);
         LocalAttempt local = new LocalAttempt(
-                key,
-                attempt,
-                0,
+                decoded,
                 replacedSegment == null
                         ? getAttemptContext()
-                        : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, key)
+                        : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .build());
         coordinator.registerAttempt(local, this);

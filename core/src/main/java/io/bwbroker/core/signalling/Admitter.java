@@ -7,6 +7,8 @@ import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.model.calendar.LoadBorrower;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
@@ -14,7 +16,6 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
@@ -89,7 +90,7 @@ record Admitter(
         if (!lenders.isEmpty()) {
             admissible = addOverlaps(admissible, lenders);
         }
-        refusal = checkLiveCounts(local, admissible.allocation());
+        refusal = checkLiveCounts(local, admissible.load());
         if (refusal == null && local.context().hasSiblings()) {
             refusal = getQuota(local).findGroupRefusal();
         }
@@ -122,13 +123,13 @@ record Admitter(
     private boolean isBlockedByStalledHolds(Allocation allocation) {
         return participations
                         .streamStalled()
-                        .anyMatch(other -> ContentionQueue.overlaps(allocation, other.hold.getAllocation()))
+                        .anyMatch(other -> ContentionQueue.overlaps(allocation, other.hold.toAllocation()))
                 && !state.getLinks()
                         .hasRoom(
                                 allocation,
                                 participations
                                         .streamRecent()
-                                        .map(other -> other.hold.getAllocation())
+                                        .map(other -> other.hold.toAllocation())
                                         .toList());
     }
 
@@ -147,10 +148,10 @@ record Admitter(
             replacement.clearCarriedMicros();
         }
         return new Verdict.Admissible(
-                allocation,
-                verdict.offer().toBuilder()
+                verdict.load(),
+                OfferList.copyOf(List.of(verdict.offer().toBuilder()
                         .setCarriedMicros(replacement.getCarriedMicros())
-                        .build(),
+                        .build())),
                 verdict.contended(),
                 replacement.build(),
                 verdict.overlaps());
@@ -186,8 +187,8 @@ record Admitter(
             }
         }
         return new Verdict.Admissible(
-                verdict.allocation(),
-                verdict.offer(),
+                verdict.load(),
+                verdict.ownOffer(),
                 !state.getLinks().hasRoom(verdict.allocation(), borrower.getBorrowedLoads()),
                 verdict.replacement(),
                 overlaps);
@@ -195,28 +196,28 @@ record Admitter(
 
     /** The arrival time is also the billing time, so this keeps a neighbour from moving a charge to another period. */
     private @Nullable Refusal checkTimes(LocalAttempt local) {
-        Attempt attempt = local.attempt();
+
         long timeS = environment.getDomainTimeMs() / 1000;
-        long skewS = attempt.getArrivalMs() / 1000 - timeS;
+        long skewS = local.getArrivalMs() / 1000 - timeS;
         if (!local.isOrigin() && Math.abs(skewS) > ClockGuard.MAX_SKEW_S) {
             return createRefusal(
                     local,
                     "clock_skew",
                     "does not admit a clock skew above " + ClockGuard.MAX_SKEW_S + " s: the time of the origin "
-                            + attempt.getDomains(0) + " is " + Math.abs(skewS) + " s "
+                            + local.getOrigin() + " is " + Math.abs(skewS) + " s "
                             + (skewS < 0 ? "behind" : "ahead of") + " that of " + local.getDomain());
         }
-        long endedS = timeS - attempt.getEndS();
+        long endedS = timeS - local.getEndS();
         return endedS > ClockGuard.MAX_SIGNAL_DELAY_S
                 ? createRefusal(local, "interval_ended", "does not admit an interval that ended " + endedS + " s ago")
                 : null;
     }
 
-    private @Nullable Refusal checkLiveCounts(LocalAttempt local, Allocation allocation) {
+    private @Nullable Refusal checkLiveCounts(LocalAttempt local, Load load) {
         LiveCounts counts = state.getLiveCounts();
         int domainLimit = options.maxLiveReservations();
         int payerLimit = domainLimit / (local.isOrigin() ? CUSTOMER_SHARE_DIVISOR : NEIGHBOUR_SHARE_DIVISOR);
-        if (counts.getPayerCount(allocation) >= payerLimit) {
+        if (counts.getPayerCount(load) >= payerLimit) {
             return createRefusal(
                             local,
                             local.isOrigin()

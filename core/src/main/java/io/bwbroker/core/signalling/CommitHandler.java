@@ -5,9 +5,12 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Segment;
@@ -46,28 +49,31 @@ record CommitHandler(
             List<Offer> offers,
             List<ByteString> upstreamReceipts,
             LogRecord.Builder record) {
-        releases.freeReplacedAllocations(participation.hold);
+        if (participation.hold.getExtension().hasContext()) {
+            releases.freeReplacedAllocations(participation.hold.toHold());
+        }
         participation.receipts =
                 addOwnReceipt(participation, offers.subList(1, offers.size()), upstreamReceipts, record);
         participation.downstreamOffers = offers.subList(1, offers.size());
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
-        participation.entry = log.append(record.setCommit(CommitRecord.newBuilder()
-                .setHoldSeq(participation.hold.getDecision().getSeq())
-                .addAllDownstreamOffers(participation.downstreamOffers)
-                .addAllReceipts(participation.receipts)
-                .setTimeMs(environment.getDomainTimeMs())));
+        participation.entry = log.append(RecordCodec.encodeCommit(
+                participation.hold.getSeq(),
+                environment.getDomainTimeMs(),
+                OfferList.copyOf(participation.downstreamOffers),
+                ReceiptList.copyOf(participation.receipts),
+                record.hasReservation() ? record.build() : LogRecord.getDefaultInstance()));
         participation.entry.markAwaited();
         if (!record.getReservation().getGroupId().isEmpty()) {
             // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
             participation.holdEntry = participation.entry;
         }
-        if (participation.local.attempt().getDomainsCount() > 1) {
+        if (participation.local.getDomainCount() > 1) {
             clockGuard.recordAgreement();
         }
         if (environment.isDebugLogEnabled()) {
             participation.entry.runWhenDurable(() -> environment.logEvent(
-                    "committed", participation.local.getReservationId(), "payer " + participation.hold.getPayer()));
+                    "committed", participation.local.getReservationId(), "payer " + participation.local.getPayer()));
         }
     }
 
@@ -138,7 +144,7 @@ record CommitHandler(
         if (segment == null || !segment.hasHold()) {
             return null;
         }
-        participation = participations.add(local, segment.getHold(), log.getOpenEntry());
+        participation = participations.add(local, LoggedHold.fromMessage(segment.getHold()), log.getOpenEntry());
         participation.downstreamOffers = segment.getDownstreamOffersList();
         participation.receipts = segment.getCommitReceiptsList();
 

@@ -2,6 +2,7 @@ package io.bwbroker.core.signalling;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Attempt;
@@ -9,7 +10,6 @@ import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupReceipt;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
     /** {@code reservation} is null unless this domain is the origin. */
     ByteString createReceipt(
-            LocalAttempt local, Hold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
+            LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
         return sealer.sealCommit(local.key(), downstreamOffers, createContent(local, hold, reservation));
     }
 
@@ -28,7 +28,7 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
      * Returns {@code local} as this domain forwards it. The origin leaves the receipt of a group's member with the next domain, so that
      * it can still commit the member if it loses its state after the {@code COMMIT} of a sibling.
      */
-    LocalAttempt updateOriginReceipt(LocalAttempt local, Hold hold) {
+    LocalAttempt updateOriginReceipt(LocalAttempt local, LoggedHold hold) {
         if (!local.context().hasOriginReceipt() || local.isLast()) {
             return local;
         }
@@ -46,14 +46,16 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
         return local.withContext(forwarded.getSerializedSize() == 0 ? AttemptContext.getDefaultInstance() : forwarded);
     }
 
-    private CommitReceipt createContent(LocalAttempt local, Hold hold, @Nullable Reservation reservation) {
-        CommitReceipt.Builder receipt = CommitReceipt.newBuilder().setOffer(hold.getOffer());
-        if (hold.hasReplacement()) {
-            receipt.setContext(hold.getContext().toBuilder()
+    private CommitReceipt createContent(LocalAttempt local, LoggedHold hold, @Nullable Reservation reservation) {
+        CommitReceipt.Builder receipt =
+                CommitReceipt.newBuilder().setOffer(hold.getOffer().getFirst());
+        if (hold.getExtension().hasReplacement()) {
+            receipt.setContext(hold.getExtension().getContext().toBuilder()
                             .clearReplacementProofs()
                             .clearSiblings()
                             .clearOriginReceipt())
-                    .setReplacedCreditMicros(hold.getReplacement().getCreditMicros());
+                    .setReplacedCreditMicros(
+                            hold.getExtension().getReplacement().getCreditMicros());
         }
         if (reservation != null) {
             receipt.setReservation(ReservationReceipts.reduce(reservation));

@@ -58,12 +58,12 @@ final class ContentionQueue {
             LocalAttempt local, Allocation allocation, Collection<Participation> participations, LinkTable links) {
         List<Participation> candidates = participations.stream()
                 .filter(other -> other.revocable
-                        && overlaps(allocation, other.hold.getAllocation())
+                        && overlaps(allocation, other.hold.toAllocation())
                         && OLDEST_FIRST.compare(local.attempt(), other.local.attempt()) < 0)
                 .sorted(Comparator.comparing(other -> other.local.attempt(), OLDEST_FIRST.reversed()))
                 .toList();
         List<Allocation> allocations =
-                candidates.stream().map(other -> other.hold.getAllocation()).toList();
+                candidates.stream().map(other -> other.hold.toAllocation()).toList();
         if (candidates.isEmpty() || !links.hasRoom(allocation, allocations)) {
             return List.of();
         }

@@ -4,6 +4,7 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
@@ -94,8 +95,8 @@ final class HoldHandler {
     }
 
     /** Returns the offers that it has sent. */
-    List<Offer> sendHeld(LocalAttempt local, Hold hold, List<Offer> downstreamOffers) {
-        Offer offer = hold.getOffer().toBuilder()
+    List<Offer> sendHeld(LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers) {
+        Offer offer = hold.getOffer().getFirst().toBuilder()
                 .setMac(signer.computeMac(hold, downstreamOffers))
                 .build();
         Signal held = createSignal(Signal.Type.HELD, local)
@@ -132,8 +133,7 @@ final class HoldHandler {
     /** The tombstone keeps a {@code COMMIT} from ever being acknowledged, so the attempt is never confirmed. */
     void writeOff(Participation participation) {
         participations.remove(participation.local);
-        refusals.replaceHoldWithTombstone(
-                participation.local, participation.hold.getDecision().getSeq(), WRITE_OFF_RULE);
+        refusals.replaceHoldWithTombstone(participation.local, participation.hold.getSeq(), WRITE_OFF_RULE);
         abortIfWrittenOff(participation.local);
         scheduleQueueCheck();
     }
@@ -192,26 +192,27 @@ final class HoldHandler {
     }
 
     private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
-        Hold.Builder builder = decisions.createHold(local, verdict.allocation(), verdict.offer());
-        if (local.hasContext()) {
-            builder.setContext(local.context());
-            long seq = builder.getDecision().getSeq();
-            verdict.overlaps()
-                    .forEach(overlap -> builder.addOverlaps(overlap.toBuilder().setHoldSeq(seq)));
-        }
-        if (verdict.replacement() != null) {
-            builder.setReplacement(verdict.replacement());
-        }
-        Hold hold = builder.build();
-        PendingEntry entry = log.append(LogRecord.newBuilder().setHold(hold));
+        Hold extension = local.hasContext() ? createExtension(local, verdict) : Hold.getDefaultInstance();
+        LoggedHold hold = decisions.encodeHold(local, verdict.load(), verdict.ownOffer(), extension);
+        PendingEntry entry = log.append(hold);
         // The decision of a path of one domain follows at once, in the same entry.
-        if (local.attempt().getDomainsCount() > 1) {
+        if (local.getDomainCount() > 1) {
             entry.markAwaited();
         }
         Participation participation = participations.add(receipts.updateOriginReceipt(local, hold), hold, entry);
         participation.revocable = true;
-
         forwardHold(participation);
+    }
+
+    private Hold createExtension(LocalAttempt local, Verdict.Admissible verdict) {
+        Hold.Builder builder = Hold.newBuilder().setContext(local.context());
+        long seq = admitter.state().getNextDecisionSeq();
+        verdict.overlaps()
+                .forEach(overlap -> builder.addOverlaps(overlap.toBuilder().setHoldSeq(seq)));
+        if (verdict.replacement() != null) {
+            builder.setReplacement(verdict.replacement());
+        }
+        return builder.build();
     }
 
     /**
@@ -247,7 +248,7 @@ final class HoldHandler {
      */
     private void dropHold(Participation participation) {
         LocalAttempt local = participation.local;
-        long holdSeq = participation.hold.getDecision().getSeq();
+        long holdSeq = participation.hold.getSeq();
         participations.remove(local);
         if (participation.revocable || (local.isOrigin() && !participation.recovering)) {
             log.append(LogRecord.newBuilder().setAbortHold(holdSeq));

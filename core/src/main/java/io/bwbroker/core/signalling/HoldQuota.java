@@ -58,8 +58,6 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
     }
 
     private boolean hasRoomBeside(int holdCount, long heldMbps) {
-        return state.getConfig()
-                .getAdmission()
-                .isWithinQuota(holdCount + 1, heldMbps + local.attempt().getMbps());
+        return state.getConfig().getAdmission().isWithinQuota(holdCount + 1, heldMbps + local.getMbps());
     }
 }

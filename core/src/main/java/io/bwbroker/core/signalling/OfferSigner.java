@@ -4,11 +4,12 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.StateHeader;
-import java.nio.ByteBuffer;
+import io.bwbroker.proto.flat.FlatBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 
@@ -19,8 +20,6 @@ import java.util.List;
  */
 @Immutable
 public final class OfferSigner {
-    private static final int MAX_OFFER_BYTES = 4 * Long.BYTES + 2 * Integer.BYTES;
-    private static final int TIER_BYTES = Long.BYTES + Integer.BYTES;
 
     private final HashFunction mac;
 
@@ -33,35 +32,25 @@ public final class OfferSigner {
         return computeMac(hold.getAttempt(), hold.getOffer(), downstreamOffers);
     }
 
+    public long computeMac(LoggedHold hold, List<Offer> downstreamOffers) {
+        return computeMac(hold.getAttemptKey(), hold.getOffer(), OfferList.copyOf(downstreamOffers));
+    }
+
     public long computeMac(ByteString attempt, Offer offer, List<Offer> downstreamOffers) {
-        int capacity = Integer.BYTES + attempt.size() + getMaxByteCount(offer);
-        for (int i = 0; i < downstreamOffers.size(); i++) {
-            capacity += getMaxByteCount(downstreamOffers.get(i));
-        }
+        return computeMac(attempt, OfferList.copyOf(List.of(offer)), OfferList.copyOf(downstreamOffers));
+    }
+
+    private long computeMac(ByteString attempt, OfferList offer, OfferList downstreamOffers) {
         // Guava hashes one array much faster than a sequence of values.
-        ByteBuffer input = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
-        attempt.copyTo(input.putInt(attempt.size()));
-        putOffer(input, offer);
-        for (int i = 0; i < downstreamOffers.size(); i++) {
-            putOffer(input, downstreamOffers.get(i));
-        }
-        return mac.hashBytes(input.array(), 0, input.position()).asLong();
-    }
-
-    private static int getMaxByteCount(Offer offer) {
-        return MAX_OFFER_BYTES + offer.getRefundTiersCount() * TIER_BYTES;
-    }
-
-    private static void putOffer(ByteBuffer input, Offer offer) {
-        input.putLong(offer.getPriceMicros()).putLong(offer.getUsageMicros()).putLong(offer.getMac());
-        if (offer.getCarriedMicros() != 0) {
-            // No count of tiers is negative, so an offer without the field keeps the MAC that is stored for it.
-            input.putInt(-1).putLong(offer.getCarriedMicros());
-        }
-        input.putInt(offer.getRefundTiersCount());
-        for (int i = 0; i < offer.getRefundTiersCount(); i++) {
-            RefundTier tier = offer.getRefundTiers(i);
-            input.putLong(tier.getMinNoticeS()).putInt(tier.getRefundPercent());
-        }
+        FlatBuffer input = new FlatBuffer(
+                new byte
+                        [Integer.BYTES
+                                + attempt.size()
+                                + offer.getMaxMacInputBytes()
+                                + downstreamOffers.getMaxMacInputBytes()]);
+        input.putInt(0, attempt.size(), ByteOrder.LITTLE_ENDIAN);
+        attempt.copyTo(input.array(), Integer.BYTES);
+        int length = downstreamOffers.writeMacInput(input, offer.writeMacInput(input, Integer.BYTES + attempt.size()));
+        return mac.hashBytes(input.array(), 0, length).asLong();
     }
 }

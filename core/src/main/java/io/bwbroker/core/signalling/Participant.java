@@ -4,6 +4,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
@@ -74,9 +75,9 @@ public final class Participant implements NeighbourListener {
         commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
-        for (Hold hold : state.getHolds().getHolds()) {
+        for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
-                    LocalAttempt.parseStored(hold.getAttempt(), domainId).withContext(hold.getContext());
+                    new LocalAttempt(hold.getAttempt(), hold.getExtension().getContext());
             participations.add(local, hold, log.getOpenEntry());
         }
         stalls.ensureScheduled();
@@ -157,7 +158,7 @@ public final class Participant implements NeighbourListener {
     /** Returns the unresolved hold of the attempt, if there is one. */
     public @Nullable Hold findHold(LocalAttempt local) {
         Participation participation = participations.find(local.key());
-        return participation != null && participation.isHolding() ? participation.hold : null;
+        return participation != null && participation.isHolding() ? participation.hold.toHold() : null;
     }
 
     /** Returns whether the attempt has a hold for which no leader of this domain has voted. */

@@ -2,8 +2,8 @@ package io.bwbroker.core.signalling;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.PendingEntry;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What the leader remembers of an attempt that it holds for, or has committed and not yet acknowledged. */
 final class Participation {
     final LocalAttempt local;
-    final Hold hold;
+    final LoggedHold hold;
 
     /** Once it is durable, so is the hold, and the origin may send {@code COMMIT}. */
     PendingEntry holdEntry;
@@ -46,7 +46,7 @@ final class Participation {
     /** Set by {@link ParticipationTable}, for the actions that wait for an entry. */
     boolean removed;
 
-    Participation(LocalAttempt local, Hold hold, PendingEntry entry, long nowMs) {
+    Participation(LocalAttempt local, LoggedHold hold, PendingEntry entry, long nowMs) {
         this.local = local;
         this.hold = hold;
         this.holdEntry = entry;

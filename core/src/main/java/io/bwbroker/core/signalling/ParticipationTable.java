@@ -3,9 +3,9 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
-import io.bwbroker.proto.Hold;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class ParticipationTable {
     }
 
     /** {@code local} has no participation, and {@code hold} is durable once {@code entry} is. */
-    Participation add(LocalAttempt local, Hold hold, PendingEntry entry) {
+    Participation add(LocalAttempt local, LoggedHold hold, PendingEntry entry) {
         Participation participation = new Participation(local, hold, entry, scheduler.getMonotonicMs());
         participationsByKey.put(local.key(), participation);
         return participation;

@@ -1,6 +1,7 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
@@ -20,7 +21,7 @@ record RecoveryHandler(ParticipationTable participations, LeaderLog log, HoldHan
         Segment segment = log.findSegment(local);
         if (segment != null && segment.hasHold()) {
             // A COMMIT has arrived, so every hold of the attempt was committed.
-            holds.sendHeld(local, segment.getHold(), segment.getDownstreamOffersList());
+            holds.sendHeld(local, LoggedHold.fromMessage(segment.getHold()), segment.getDownstreamOffersList());
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !log.isBacklogFull()) {
             holds.dropAttempt(local);
             refusals.fenceAttempt(local);

@@ -2,6 +2,10 @@ package io.bwbroker.core.state;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Hold;
@@ -14,15 +18,14 @@ import org.jspecify.annotations.Nullable;
 public record DecisionFactory(DomainState state, BrokerEnvironment environment) {
     /** Returns a hold with its admit decision. */
     public Hold.Builder createHold(LocalAttempt local, Allocation allocation, Offer offer) {
-        return Hold.newBuilder()
-                .setAttempt(local.key())
-                .setDecision(createDecision(allocation.getReservationId(), local.getAttemptId(), null))
-                .setAllocation(allocation)
-                .setOffer(offer)
-                .setUpstreamDomain(local.getUpstreamDomain())
-                .setDownstreamDomain(local.getDownstreamDomain())
-                .setPayer(local.getPayer())
-                .setBillingTimeS(local.attempt().getArrivalMs() / 1000);
+        return LoggedHold.createMessage(
+                local, state.getNextDecisionSeq(), environment.getDomainTimeMs(), allocation, offer);
+    }
+
+    /** As {@link #createHold}, as a flat record. */
+    public LoggedHold encodeHold(LocalAttempt local, Load load, OfferList offer, Hold extension) {
+        return RecordCodec.encodeHold(
+                local, state.getNextDecisionSeq(), environment.getDomainTimeMs(), load, offer, extension);
     }
 
     /** A null {@code refusal} admits. */

@@ -1,10 +1,9 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
-import io.bwbroker.core.model.store.EncodedMessage;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.LoggedRecord;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DomainConfig;
@@ -26,10 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DomainState {
     /** The version of log entries and of the store's rows. Each version reads all earlier ones. */
-    public static final int FORMAT_VERSION = 2;
-
-    /** Format version 1 logged a neighbour's unknown fields, nested as deeply as a signal allows. */
-    private static final int MAX_ENTRY_NESTING = 128;
+    public static final int FORMAT_VERSION = 3;
 
     private final String domainId;
     private final Consumer<DomainConfig> configListener;
@@ -143,19 +139,19 @@ public final class DomainState {
 
     /** Applies a durable entry that this node did not append as the current leader. */
     public void applyDurableEntry(byte[] serializedEntry) {
-        LogEntry entry = parseMessage(LogEntry.parser(), CodedInputStream.newInstance(serializedEntry));
+        LogEntry entry = RecordCodec.parseMessage(LogEntry.parser(), UnsafeByteOperations.unsafeWrap(serializedEntry));
         checkFormatVersion("a log entry", entry.getFormatVersion());
         Transaction durableTransaction = new Transaction.Direct(store, entry.getTimeMs());
         for (ByteString record : entry.getRecordsList()) {
-            applyRecord(parseMessage(LogRecord.parser(), record.newCodedInput()), record, durableTransaction);
+            applyRecord(RecordCodec.decodeLoggedRecord(record), durableTransaction);
         }
         if (entry.getRecordsCount() > 0) {
             writeHeader(durableTransaction);
         }
     }
 
-    void applyRecord(LogRecord record, ByteString serializedRecord, Transaction transaction) {
-        applier.applyRecord(record, new EncodedMessage(LogRecord.getDefaultInstance(), serializedRecord), transaction);
+    void applyRecord(LoggedRecord record, Transaction transaction) {
+        applier.applyRecord(record, transaction);
     }
 
     public String getDomainId() {
@@ -189,15 +185,6 @@ public final class DomainState {
     private void activateConfig(ActiveConfig newConfig) {
         config = newConfig;
         loads.links.setCapacities(newConfig.getMessage());
-    }
-
-    private static <T> T parseMessage(Parser<T> parser, CodedInputStream input) {
-        try {
-            input.setRecursionLimit(MAX_ENTRY_NESTING);
-            return parser.parseFrom(input);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a durable log entry is malformed", e);
-        }
     }
 
     private static void checkFormatVersion(String source, int formatVersion) {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import com.google.common.collect.Collections2;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Hold;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,7 +33,12 @@ public final class HoldTable {
     private int holdingNeighbourCount;
 
     public Collection<Hold> getHolds() {
-        return Collections.unmodifiableCollection(Collections2.transform(holdsBySeq.values(), LoggedHold::hold));
+        return Collections.unmodifiableCollection(Collections2.transform(holdsBySeq.values(), LoggedHold::toHold));
+    }
+
+    /** As {@link #getHolds}, without building messages. */
+    public Collection<LoggedHold> getLoggedHolds() {
+        return Collections.unmodifiableCollection(holdsBySeq.values());
     }
 
     public Usage getUsage(String upstreamDomain) {
@@ -46,12 +52,12 @@ public final class HoldTable {
 
     void add(LoggedHold logged) {
         holdsBySeq.put(logged.getSeq(), logged);
-        addUsage(logged.hold(), 1);
+        addUsage(logged, 1);
     }
 
     void remove(LoggedHold logged) {
         holdsBySeq.remove(logged.getSeq());
-        addUsage(logged.hold(), -1);
+        addUsage(logged, -1);
     }
 
     LoggedHold get(long seq) {
@@ -62,7 +68,7 @@ public final class HoldTable {
         return hold;
     }
 
-    private void addUsage(Hold hold, int sign) {
+    private void addUsage(LoggedHold hold, int sign) {
         Usage usage = usageByNeighbour.get(hold.getUpstreamDomain());
         if (usage == null) {
             usage = new Usage();
@@ -70,6 +76,6 @@ public final class HoldTable {
         }
         holdingNeighbourCount += Integer.signum(usage.holdCount + sign) - Integer.signum(usage.holdCount);
         usage.holdCount += sign;
-        usage.heldMbps += sign * hold.getAllocation().getMbps();
+        usage.heldMbps += sign * hold.getLoad().mbps();
     }
 }

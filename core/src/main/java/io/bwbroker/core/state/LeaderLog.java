@@ -5,6 +5,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.model.codec.LoggedRecord;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -58,11 +60,14 @@ public final class LeaderLog {
 
     public PendingEntry append(LogRecord.Builder builder) {
         LogRecord record = builder.build();
+        return append(new LoggedRecord.Message(record, RecordCodec.encodeRecord(record)));
+    }
+
+    public PendingEntry append(LoggedRecord record) {
         PendingEntry entry = getOpenEntry();
-        ByteString serializedRecord = record.toByteString();
-        entry.addRecord(serializedRecord);
-        backlogBytes += serializedRecord.size();
-        state.applyRecord(record, serializedRecord, entry);
+        entry.addRecord(record.getRecord());
+        backlogBytes += record.getRecord().size();
+        state.applyRecord(record, entry);
         return entry;
     }
 

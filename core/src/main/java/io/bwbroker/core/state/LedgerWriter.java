@@ -3,7 +3,6 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Billing;
-import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.CommitRecord;
@@ -28,17 +27,18 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
                 transaction);
     }
 
-    void appendCharge(LoggedHold logged, CommitRecord commit, EncodedMessage encodedCommit, Transaction transaction) {
-        Hold hold = logged.hold();
+    void appendCharge(Hold hold, CommitRecord commit, Transaction transaction) {
         long seq = header.getChargeCount() + 1;
         header.setChargeCount(seq);
         appendRow(
                 Table.CHARGE.createKey(seq),
                 Billing.createCharge(seq, hold, commit.getDownstreamOffersList(), commit.getTimeMs()),
                 transaction);
-        EncodedMessage segment = encodedCommit
-                .selectFields(LedgerWriter::isSegmentField, Segment.getDefaultInstance())
-                .withField(Segment.HOLD_FIELD_NUMBER, hold.hasContext() ? removeBorrowing(hold) : logged.encoded());
+        Segment segment = Segment.newBuilder()
+                .setHold(hold.hasContext() ? removeBorrowing(hold) : hold)
+                .addAllDownstreamOffers(commit.getDownstreamOffersList())
+                .addAllCommitReceipts(commit.getReceiptsList())
+                .build();
         appendSegment(hold.getAttempt(), segment, transaction);
         witnesses.addCommit(hold, segment, transaction);
     }
@@ -59,12 +59,6 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses) {
             throw new IllegalStateException(kind + " seq=" + seq + " does not follow count=" + count);
         }
         return seq;
-    }
-
-    /** These fields of a {@code CommitRecord} have the same numbers and types in a {@code Segment}. */
-    private static boolean isSegmentField(int fieldNumber) {
-        return fieldNumber == CommitRecord.DOWNSTREAM_OFFERS_FIELD_NUMBER
-                || fieldNumber == CommitRecord.RECEIPTS_FIELD_NUMBER;
     }
 
     /** A segment is kept forever, and these fields matter only until the commit. */

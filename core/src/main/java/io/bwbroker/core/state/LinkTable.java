@@ -3,6 +3,8 @@ package io.bwbroker.core.state;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.calendar.LinkRoom;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;
@@ -67,24 +69,29 @@ public final class LinkTable {
     }
 
     /** Enforces the first promise: committed plus held load never exceeds a capacity. */
-    void checkRoom(Allocation allocation) {
-        for (int i = 0; i < allocation.getLinksCount(); i++) {
-            String linkId = allocation.getLinks(i);
-            if (!getCalendar(linkId).hasRoom(allocation.getStartS(), allocation.getEndS(), allocation.getMbps())) {
-                long freeMbps = getFreeMbps(linkId, allocation);
-                throw new IllegalStateException("mbps=" + allocation.getMbps() + " of " + allocation.getReservationId()
-                        + " exceeds freeMbps=" + freeMbps + " on linkId=" + linkId);
+    void checkRoom(LoggedHold hold) {
+        Load load = hold.getLoad();
+        for (int i = 0; i < load.links().size(); i++) {
+            String linkId = load.links().get(i);
+            LinkCalendar calendar = getCalendar(linkId);
+            if (!calendar.hasRoom(load.startS(), load.endS(), load.mbps())) {
+                throw new IllegalStateException(
+                        "mbps=" + load.mbps() + " of " + hold.getAttempt().getReservationId() + " exceeds freeMbps="
+                                + calendar.getFreeMbps(load.startS(), load.endS()) + " on linkId=" + linkId);
             }
         }
     }
 
-    /** Each sign is 1 to add the allocation to that load, -1 to remove it, or 0. */
     void addLoad(Allocation allocation, int totalSign, int committedSign) {
-        for (int i = 0; i < allocation.getLinksCount(); i++) {
-            LinkCalendar calendar = getCalendar(allocation.getLinks(i));
-            calendar.getTotal().add(allocation.getStartS(), allocation.getEndS(), totalSign * allocation.getMbps());
-            calendar.getCommitted()
-                    .add(allocation.getStartS(), allocation.getEndS(), committedSign * allocation.getMbps());
+        addLoad(Load.fromAllocation(allocation), totalSign, committedSign);
+    }
+
+    /** Each sign is 1 to add {@code load} to that calendar, -1 to remove it, or 0. */
+    void addLoad(Load load, int totalSign, int committedSign) {
+        for (int i = 0; i < load.links().size(); i++) {
+            LinkCalendar calendar = getCalendar(load.links().get(i));
+            calendar.getTotal().add(load.startS(), load.endS(), totalSign * load.mbps());
+            calendar.getCommitted().add(load.startS(), load.endS(), committedSign * load.mbps());
         }
     }
 
@@ -103,9 +110,5 @@ public final class LinkTable {
         return new LinkRoom(getCalendar(linkId), linkId, ignored)
                         .getFreeMbps(allocation.getStartS(), allocation.getEndS())
                 >= allocation.getMbps();
-    }
-
-    private long getFreeMbps(String linkId, Allocation allocation) {
-        return getCalendar(linkId).getFreeMbps(allocation.getStartS(), allocation.getEndS());
     }
 }

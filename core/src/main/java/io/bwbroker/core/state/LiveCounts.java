@@ -1,6 +1,6 @@
 package io.bwbroker.core.state;
 
-import io.bwbroker.proto.Allocation;
+import io.bwbroker.core.model.codec.Load;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,17 +23,17 @@ public final class LiveCounts {
         return totalCount;
     }
 
-    /** Returns the count of the neighbour that pays for {@code allocation} or, at the origin, of its customer. */
-    public int getPayerCount(Allocation allocation) {
-        PayerCounts counts = countsByPayer.get(getPayerKey(allocation));
+    /** Returns the count of the neighbour that pays for {@code load} or, at the origin, of its customer. */
+    public int getPayerCount(Load load) {
+        PayerCounts counts = countsByPayer.get(load.payerKey());
         return counts == null ? 0 : counts.count;
     }
 
-    /** {@code sign} is 1 to count {@code allocation}, -1 to stop counting it, or 0. */
-    void add(Allocation allocation, int sign) {
-        long endDay = allocation.getEndS() / SECONDS_PER_DAY;
+    /** {@code sign} is 1 to count {@code load}, -1 to stop counting it, or 0. */
+    void add(Load load, int sign) {
+        long endDay = load.endS() / SECONDS_PER_DAY;
         if (sign != 0 && endDay > prunedDay) {
-            PayerCounts counts = countsByPayer.computeIfAbsent(getPayerKey(allocation), _ -> new PayerCounts());
+            PayerCounts counts = countsByPayer.computeIfAbsent(load.payerKey(), _ -> new PayerCounts());
             counts.countsByEndDay.merge(endDay, sign, (count, change) -> count + change == 0 ? null : count + change);
             counts.count += sign;
             totalCount += sign;
@@ -51,13 +51,5 @@ public final class LiveCounts {
             totalCount -= endedCount;
         }
         countsByPayer.values().removeIf(counts -> counts.count == 0);
-    }
-
-    /** Returns the upstream domain, or else ORIGIN/CUSTOMER, which is no domain's name. */
-    private static String getPayerKey(Allocation allocation) {
-        String reservationId = allocation.getReservationId();
-        return allocation.getUpstreamDomain().isEmpty()
-                ? reservationId.substring(0, reservationId.lastIndexOf('/'))
-                : allocation.getUpstreamDomain();
     }
 }

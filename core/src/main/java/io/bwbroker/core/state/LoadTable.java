@@ -1,5 +1,7 @@
 package io.bwbroker.core.state;
 
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -33,13 +35,10 @@ final class LoadTable {
 
     /** {@code hold} is null unless the transition changes the hold table. */
     private record Reversal(
-            LoadTable table,
-            Allocation allocation,
-            @Nullable LoggedHold hold,
-            Transition transition) implements Runnable {
+            LoadTable table, Load load, @Nullable LoggedHold hold, Transition transition) implements Runnable {
         @Override
         public void run() {
-            table.changeTables(allocation, hold, transition, -1);
+            table.changeTables(load, hold, transition, -1);
         }
     }
 
@@ -73,34 +72,36 @@ final class LoadTable {
     void load(long horizonS) {
         overlaps.load(store);
         loadCalendars(horizonS);
-        scanStoredHolds(hold -> holds.add(new LoggedHold(hold)));
+        scanStoredHolds(hold -> holds.add(LoggedHold.fromMessage(hold)));
     }
 
     void placeHold(LoggedHold logged, Transaction transaction) {
-        Hold hold = logged.hold();
-        overlaps.onHoldPlaced(hold, transaction);
-        links.checkRoom(hold.getAllocation());
-        applyTransition(hold.getAllocation(), logged, Transition.ADD, transaction);
-        transaction.insert(Table.HOLD.createKey(logged.getSeq()), logged.encoded());
+        if (logged.getExtension().getOverlapsCount() > 0) {
+            overlaps.onHoldPlaced(logged.toHold(), transaction);
+        }
+        links.checkRoom(logged);
+        applyTransition(logged.getLoad(), logged, Transition.ADD, transaction);
+        transaction.insert(Table.HOLD.createKey(logged.getSeq()), logged.toHold());
     }
 
     LoggedHold resolveHold(long seq, Transition transition, Transaction transaction) {
         LoggedHold logged = holds.get(seq);
-        applyTransition(logged.hold().getAllocation(), logged, transition, transaction);
+        applyTransition(logged.getLoad(), logged, transition, transaction);
         transaction.delete(Table.HOLD.createKey(seq));
-        overlaps.onHoldResolved(logged.hold(), transaction);
+        if (logged.getExtension().getOverlapsCount() > 0) {
+            overlaps.onHoldResolved(logged.toHold(), transaction);
+        }
         return logged;
     }
 
     /** Makes {@code ADOPT} or {@code RELEASE}, which involve no hold. */
     void changeAllocation(Allocation allocation, Transition transition, Transaction transaction) {
-        applyTransition(allocation, null, transition, transaction);
+        applyTransition(Load.fromAllocation(allocation), null, transition, transaction);
     }
 
-    private void applyTransition(
-            Allocation allocation, @Nullable LoggedHold hold, Transition transition, Transaction transaction) {
-        changeTables(allocation, hold, transition, 1);
-        transaction.onRollback(new Reversal(this, allocation, hold, transition));
+    private void applyTransition(Load load, @Nullable LoggedHold hold, Transition transition, Transaction transaction) {
+        changeTables(load, hold, transition, 1);
+        transaction.onRollback(new Reversal(this, load, hold, transition));
     }
 
     /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
@@ -123,14 +124,14 @@ final class LoadTable {
         liveCounts = new LiveCounts();
         pruneCalendars(horizonS);
         new History(store).scanAllocations(horizonS, allocation -> {
-            addLoad(allocation, 1, 1);
+            addLoad(Load.fromAllocation(allocation), 1, 1);
             return true;
         });
-        scanStoredHolds(hold -> addLoad(hold.getAllocation(), 1, 0));
+        scanStoredHolds(hold -> addLoad(Load.fromAllocation(hold.getAllocation()), 1, 0));
         overlaps.subtractLoads();
         pendingActions.get().forEach(action -> {
-            if (action instanceof Reversal(var _, Allocation allocation, var _, Transition transition)) {
-                addLoad(allocation, transition.totalSign, transition.committedSign);
+            if (action instanceof Reversal(var _, Load load, var _, Transition transition)) {
+                addLoad(load, transition.totalSign, transition.committedSign);
             }
         });
     }
@@ -143,17 +144,17 @@ final class LoadTable {
     }
 
     /** {@code direction} is 1 to make the transition and -1 to revert it. */
-    private void changeTables(Allocation allocation, @Nullable LoggedHold hold, Transition transition, int direction) {
+    private void changeTables(Load load, @Nullable LoggedHold hold, Transition transition, int direction) {
         if (hold != null && transition.holdSign == direction) {
             holds.add(hold);
         } else if (hold != null) {
             holds.remove(hold);
         }
-        addLoad(allocation, direction * transition.totalSign, direction * transition.committedSign);
+        addLoad(load, direction * transition.totalSign, direction * transition.committedSign);
     }
 
-    private void addLoad(Allocation allocation, int totalSign, int committedSign) {
-        links.addLoad(allocation, totalSign, committedSign);
-        liveCounts.add(allocation, totalSign);
+    private void addLoad(Load load, int totalSign, int committedSign) {
+        links.addLoad(load, totalSign, committedSign);
+        liveCounts.add(load, totalSign);
     }
 }

@@ -1,13 +1,15 @@
 package io.bwbroker.core.state;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.config.ConfigEditor;
-import io.bwbroker.core.model.store.EncodedMessage;
+import io.bwbroker.core.model.codec.LoggedCommit;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.BootstrapRecord;
-import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Event;
@@ -28,23 +30,26 @@ record RecordApplier(
         OpenReservations openReservations,
         EventTable events) {
     /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
-    void applyRecord(LogRecord record, EncodedMessage encoded, Transaction transaction) {
+    void applyRecord(LoggedRecord record, Transaction transaction) {
         if (header.hasRecovery() && header.getRecovery().getSuspended()) {
             header.setEventSeqFloor(
                     Math.max(header.getEventSeqFloor(), transaction.getTimeMs() * EventTable.SEQS_PER_MS));
         }
+        if (record instanceof LoggedHold hold) {
+            applyHold(hold, transaction);
+        } else if (record instanceof LoggedCommit commit) {
+            applyCommit(commit, transaction);
+        } else if (record instanceof LoggedRecord.Completion completion) {
+            applyCompletion(completion.reservationKey(), transaction);
+        } else {
+            applyMessage(record.toLogRecord(), transaction);
+        }
+    }
+
+    private void applyMessage(LogRecord record, Transaction transaction) {
         switch (record.getRecordCase()) {
-            case HOLD ->
-                applyHold(
-                        new LoggedHold(
-                                record.getHold(),
-                                encoded.getField(LogRecord.HOLD_FIELD_NUMBER, Hold.getDefaultInstance())),
-                        transaction);
-            case COMMIT ->
-                applyCommit(
-                        record.getCommit(),
-                        encoded.getField(LogRecord.COMMIT_FIELD_NUMBER, CommitRecord.getDefaultInstance()),
-                        transaction);
+            case HOLD -> applyHold(LoggedHold.fromMessage(record.getHold()), transaction);
+            case COMMIT -> applyCommit(LoggedCommit.fromMessage(record.getCommit()), transaction);
             case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
@@ -55,12 +60,7 @@ record RecordApplier(
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
-            case COMPLETE_RESERVATION ->
-                events.addReservationEvent(
-                        openReservations.complete(record.getCompleteReservation(), transaction),
-                        false,
-                        header,
-                        transaction);
+            case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
             case HORIZON_S -> {
@@ -94,15 +94,22 @@ record RecordApplier(
 
     private void applyHold(LoggedHold hold, Transaction transaction) {
         loads.placeHold(hold, transaction);
-        ledger.appendDecision(hold.getSeq(), hold.getEncodedDecision(), transaction);
+        ledger.appendDecision(hold.getSeq(), hold.toHold().getDecision(), transaction);
     }
 
-    private void applyCommit(CommitRecord commit, EncodedMessage encodedCommit, Transaction transaction) {
-        LoggedHold logged = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
-        EncodedMessage allocation = logged.getEncodedAllocation();
-        ledger.appendAllocation(logged.hold(), allocation, transaction);
-        ledger.appendCharge(logged, commit, encodedCommit, transaction);
-        events.addAllocationEvent(Event.Type.ALLOCATED, allocation, header, transaction);
+    private void applyCommit(LoggedCommit commit, Transaction transaction) {
+        Hold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction)
+                .toHold();
+        ledger.appendAllocation(hold, hold.getAllocation(), transaction);
+        ledger.appendCharge(hold, commit.toCommitRecord(), transaction);
+        events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
+        if (commit.getExtension() != LogRecord.getDefaultInstance()) {
+            applyMessage(commit.getExtension(), transaction);
+        }
+    }
+
+    private void applyCompletion(ByteString reservationKey, Transaction transaction) {
+        events.addReservationEvent(openReservations.complete(reservationKey, transaction), false, header, transaction);
     }
 
     /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
@@ -110,7 +117,7 @@ record RecordApplier(
         header.setRecoveredCount(header.getRecoveredCount() + 1);
         if (adoption.hasHold()) {
             Hold hold = adoption.getHold();
-            LoggedHold logged = new LoggedHold(hold);
+            LoggedHold logged = LoggedHold.fromMessage(hold);
             if (adoption.getReplacesHold()) {
                 loads.resolveHold(logged.getSeq(), Transition.ABORT, transaction);
             } else {
@@ -120,7 +127,7 @@ record RecordApplier(
             if (!adoption.hasRelease()) {
                 ledger.appendAllocation(hold, hold.getAllocation(), transaction);
             }
-            ledger.appendCharge(logged, adoption.getCommit(), EncodedMessage.encode(adoption.getCommit()), transaction);
+            ledger.appendCharge(hold, adoption.getCommit(), transaction);
             events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
         }
         if (adoption.hasRelease()) {

@@ -3,13 +3,11 @@ package io.bwbroker.core.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.RuleSet.Violation;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.AdmissionRule;
 import io.bwbroker.proto.Attempt;
-import io.bwbroker.proto.AttemptContext;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +156,7 @@ class RuleSetTest {
     private static LocalAttempt createAttempt(int domainCount) {
         Attempt attempt = Attempt.newBuilder()
                 .setCustomer("jelvane")
+                .setRequestId("r")
                 .setSource("stadium-001")
                 .setDestination("studio-01")
                 .setMbps(6000)
@@ -167,6 +166,6 @@ class RuleSetTest {
                 .addAllLinks(
                         IntStream.range(1, domainCount).mapToObj(i -> "l" + i).toList())
                 .build();
-        return new LocalAttempt(ByteString.EMPTY, attempt, 1, AttemptContext.getDefaultInstance());
+        return LocalAttempt.parseStored(attempt.toByteString(), "d1");
     }
 }

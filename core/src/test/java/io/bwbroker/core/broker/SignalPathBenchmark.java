@@ -30,7 +30,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
- * Measures the leaders of a path of five domains from frame to frame and log entry, without sockets, Raft or a store.
+ * Measures a leader and a follower in each domain of a path of five domains from frame to frame and log entry, without sockets, Raft or a store.
  * The arguments are the setups per wake-up, the setups per round, and the MiB that are written before each wake-up to
  * evict the caches. See journal/signal-path.md.
  */
@@ -74,11 +74,13 @@ public final class SignalPathBenchmark {
                 benchmark.runSetups(batchSize, true);
             }
             benchmark.leaders.forEach((id, leader) -> System.out.printf(
-                    "%s: %.1f us %d B, sent %d B   ",
+                    "%s: %.1f us %d B, sent %d B, logged %d B, follower %.1f us%n",
                     id,
                     leader.elapsedNs / 1e3 / setupCount,
                     leader.allocatedBytes / setupCount,
-                    leader.sentBytes / setupCount));
+                    leader.sentBytes / setupCount,
+                    leader.loggedBytes / setupCount,
+                    leader.followerNs / 1e3 / setupCount));
             System.out.println();
         }
     }
@@ -91,15 +93,23 @@ public final class SignalPathBenchmark {
             for (Leader leader : leaders.values()) {
                 if (leader.hasWork()) {
                     busy = true;
-                    for (int index = 0; evict && index < evictionBuffer.length; index += CACHE_LINE_BYTES) {
-                        evictionBuffer[index]++;
-                    }
+                    evictCaches(evict);
                     leader.measureWakeUp();
+                    if (!leader.entries.isEmpty()) {
+                        evictCaches(evict);
+                        leader.measureFollower();
+                    }
                 }
             }
         }
         if (confirmedCount != requestCount) {
             throw new IllegalStateException("confirmedCount=" + confirmedCount + ", requestCount=" + requestCount);
+        }
+    }
+
+    private void evictCaches(boolean evict) {
+        for (int index = 0; evict && index < evictionBuffer.length; index += CACHE_LINE_BYTES) {
+            evictionBuffer[index]++;
         }
     }
 
@@ -121,6 +131,8 @@ public final class SignalPathBenchmark {
     private final class Leader extends SimulatedEnvironment {
         private final String domainId;
         private final Broker broker;
+        private final Broker follower;
+        private final Deque<byte[]> entries = new ArrayDeque<>();
         private final Deque<Frame> inbox = new ArrayDeque<>();
         private final Map<String, Session> sessions = new LinkedHashMap<>();
         private final long startNs = System.nanoTime();
@@ -128,6 +140,8 @@ public final class SignalPathBenchmark {
         private long elapsedNs;
         private long allocatedBytes;
         private long sentBytes;
+        private long loggedBytes;
+        private long followerNs;
 
         Leader(DomainDescriptor descriptor, Directory directory) {
             super(random);
@@ -142,6 +156,9 @@ public final class SignalPathBenchmark {
                     new DiscardingStore(),
                     this,
                     BrokerOptions.DEFAULT.withMaxLiveReservations(Integer.MAX_VALUE));
+            follower = new Broker(domainId, config::build, new DiscardingStore(), this, BrokerOptions.DEFAULT);
+            follower.restore();
+            broker.restore();
             broker.onLeadershipGained(1);
         }
 
@@ -149,6 +166,8 @@ public final class SignalPathBenchmark {
             elapsedNs = 0;
             allocatedBytes = 0;
             sentBytes = 0;
+            loggedBytes = 0;
+            followerNs = 0;
         }
 
         boolean hasWork() {
@@ -167,6 +186,14 @@ public final class SignalPathBenchmark {
             allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
         }
 
+        void measureFollower() {
+            byte[] entry = entries.remove();
+            loggedBytes += entry.length;
+            followerNs -= System.nanoTime();
+            follower.applyEntry(entry);
+            followerNs += System.nanoTime();
+        }
+
         /** Names the middle domain in a profile. */
         private void runTransitWakeUp() throws IOException {
             runWakeUp();
@@ -174,7 +201,8 @@ public final class SignalPathBenchmark {
 
         private void runWakeUp() throws IOException {
             if (broker.getUrgency() != Urgency.NONE) {
-                broker.applyEntry(broker.pollEntry());
+                entries.add(broker.pollEntry());
+                broker.applyEntry(entries.getLast());
             }
             for (; dueRequestCount > 0; dueRequestCount--) {
                 reserve();

@@ -2,7 +2,12 @@ package io.bwbroker.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.proto.Decision;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +30,19 @@ class HoldTableTest {
     }
 
     private static LoggedHold createHold(long seq, String upstreamDomain) {
-        return new LoggedHold(Hold.newBuilder()
-                .setDecision(Decision.newBuilder().setSeq(seq))
-                .setUpstreamDomain(upstreamDomain)
-                .build());
+        Attempt message = Attempt.newBuilder()
+                .addDomains(upstreamDomain)
+                .addDomains("own")
+                .addLinks("link")
+                .setCustomer("c")
+                .setRequestId("r")
+                .setSource("s")
+                .setDestination("d")
+                .setMbps(1)
+                .setEndS(1)
+                .build();
+        LocalAttempt attempt = LocalAttempt.parseStored(message.toByteString(), "own");
+        return RecordCodec.encodeHold(
+                attempt, seq, 0, Load.create(attempt, true, true), OfferList.EMPTY, Hold.getDefaultInstance());
     }
 }

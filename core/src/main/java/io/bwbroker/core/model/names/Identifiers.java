@@ -1,12 +1,13 @@
 package io.bwbroker.core.model.names;
 
 import io.bwbroker.core.api.InvalidInputException;
+import java.nio.charset.StandardCharsets;
 
 /** The syntax of names and request IDs. */
 public final class Identifiers {
     public static final int MAX_NAME_LENGTH = 64;
 
-    private static final int MAX_REQUEST_ID_LENGTH = 128;
+    public static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private Identifiers() {}
 
@@ -41,17 +42,29 @@ public final class Identifiers {
         }
     }
 
-    private static boolean isValid(String text, int maxLength) {
-        if (text.isEmpty() || text.length() > maxLength) {
+    /** Checks the {@code length} bytes from {@code offset} on. */
+    public static boolean isValid(byte[] bytes, int offset, int length, int maxLength) {
+        if (length == 0 || length > maxLength || !isAlphanumeric(bytes[offset])) {
             return false;
         }
-        for (int i = 0; i < text.length(); i++) {
-            char c = text.charAt(i);
-            boolean alphanumeric = (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (c >= 'A' && c <= 'Z');
-            if (!alphanumeric && (i == 0 || (c != '-' && c != '.' && c != '_' && c != ':'))) {
+        for (int i = offset + 1; i < offset + length; i++) {
+            if (!isAllowed(bytes[i])) {
                 return false;
             }
         }
         return true;
+    }
+
+    private static boolean isValid(String text, int maxLength) {
+        return text.length() <= maxLength
+                && isValid(text.getBytes(StandardCharsets.UTF_8), 0, text.length(), maxLength);
+    }
+
+    private static boolean isAllowed(byte c) {
+        return isAlphanumeric(c) || c == '-' || c == '.' || c == '_' || c == ':';
+    }
+
+    private static boolean isAlphanumeric(byte c) {
+        return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (c >= 'A' && c <= 'Z');
     }
 }

@@ -1,0 +1,23 @@
+package io.bwbroker.core.model.codec;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.proto.LogRecord;
+
+/** A log record and its bytes. Those of a plain setup are plain objects, which build a message only on request. */
+public sealed interface LoggedRecord permits LoggedHold, LoggedCommit, LoggedRecord.Completion, LoggedRecord.Message {
+    /** Returns the bytes in the log, which {@link RecordCodec} decodes. */
+    ByteString getRecord();
+
+    LogRecord toLogRecord();
+
+    /** As {@code LogRecord.complete_reservation}. */
+    record Completion(ByteString reservationKey, ByteString getRecord) implements LoggedRecord {
+        @Override
+        public LogRecord toLogRecord() {
+            return LogRecord.newBuilder().setCompleteReservation(reservationKey).build();
+        }
+    }
+
+    /** A record in protobuf: a rare one, or any of format versions 1 and 2. */
+    record Message(LogRecord toLogRecord, ByteString getRecord) implements LoggedRecord {}
+}

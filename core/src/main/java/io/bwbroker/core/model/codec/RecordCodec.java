@@ -1,0 +1,191 @@
+package io.bwbroker.core.model.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.flat.CommitRecordDecoder;
+import io.bwbroker.proto.flat.CommitRecordEncoder;
+import io.bwbroker.proto.flat.CompletionRecordDecoder;
+import io.bwbroker.proto.flat.CompletionRecordEncoder;
+import io.bwbroker.proto.flat.FlatBuffer;
+import io.bwbroker.proto.flat.HoldRecordDecoder;
+import io.bwbroker.proto.flat.HoldRecordEncoder;
+import io.bwbroker.proto.flat.MessageHeaderDecoder;
+import io.bwbroker.proto.flat.MessageHeaderEncoder;
+import io.bwbroker.proto.flat.OwnLinksDecoder;
+import java.util.Objects;
+
+/** Encodes and decodes log records of every format version. sbe/flat.xml has the flat layouts. Any thread may call it. */
+public final class RecordCodec {
+    /** Format version 1 logged a neighbour's unknown fields, nested as deeply as a signal allows. */
+    private static final int MAX_NESTING = 128;
+
+    private static final int HEADER_BYTES = MessageHeaderEncoder.ENCODED_LENGTH;
+
+    private RecordCodec() {}
+
+    /** Returns any record as a message. Throws {@link IllegalStateException} if it is malformed. */
+    public static LogRecord decodeRecord(ByteString record) {
+        return decodeLoggedRecord(record).toLogRecord();
+    }
+
+    /** As {@link #decodeRecord}, but builds no message for a flat record. */
+    public static LoggedRecord decodeLoggedRecord(ByteString record) {
+        if (record.isEmpty() || record.byteAt(0) != MessageHeaderDecoder.SCHEMA_ID) {
+            return new LoggedRecord.Message(parseMessage(LogRecord.parser(), record), record);
+        }
+        FlatBuffer buffer = new FlatBuffer(record.toByteArray());
+        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(buffer, 0);
+        try {
+            return switch (header.templateId()) {
+                case HoldRecordDecoder.TEMPLATE_ID ->
+                    decodeHold(new HoldRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
+                case CommitRecordDecoder.TEMPLATE_ID ->
+                    decodeCommit(new CommitRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
+                case CompletionRecordDecoder.TEMPLATE_ID ->
+                    decodeCompletion(new CompletionRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
+                default ->
+                    throw new IllegalStateException("a log record has the unknown templateId=" + header.templateId());
+            };
+        } catch (IndexOutOfBoundsException e) {
+            throw new IllegalStateException("a log record of size=" + record.size() + " is truncated", e);
+        }
+    }
+
+    /** Returns the hold of a hold record of any format version. */
+    public static LoggedHold decodeHoldRecord(ByteString record) {
+        LoggedRecord logged = decodeLoggedRecord(record);
+        return logged instanceof LoggedHold hold
+                ? hold
+                : LoggedHold.fromMessage(logged.toLogRecord().getHold());
+    }
+
+    public static ByteString encodeRecord(LogRecord record) {
+        return record.toByteString();
+    }
+
+    /** The parameters are as the getters of {@link LoggedHold} describe. */
+    public static LoggedHold encodeHold(
+            DecodedAttempt attempt, long seq, long timeMs, Load load, OfferList offer, Hold extension) {
+        byte[] key = attempt.getAttemptKey().bytes;
+        byte[] extensionBytes = serializeExtension(extension);
+        byte[] record = new byte
+                [HEADER_BYTES
+                        + HoldRecordEncoder.BLOCK_LENGTH
+                        + HoldRecordEncoder.attemptHeaderLength()
+                        + key.length
+                        + HoldRecordEncoder.offersHeaderLength()
+                        + offer.getByteCount()
+                        + HoldRecordEncoder.extensionHeaderLength()
+                        + extensionBytes.length];
+        new HoldRecordEncoder()
+                .wrapAndApplyHeader(new FlatBuffer(record), 0, new MessageHeaderEncoder())
+                .seq(seq)
+                .timeMs(timeMs)
+                .pathIndex((short) attempt.index())
+                .putAttempt(key, 0, key.length)
+                .putOffers(offer.bytes, offer.offset, offer.getByteCount())
+                .putExtension(extensionBytes, 0, extensionBytes.length)
+                .ownLinks()
+                .ingress(load.links().contains(attempt.getIngress()))
+                .egress(load.links().contains(attempt.getEgress()));
+        return new LoggedHold(UnsafeByteOperations.unsafeWrap(record), attempt, seq, timeMs, load, offer, extension);
+    }
+
+    public static LoggedCommit encodeCommit(
+            long holdSeq, long timeMs, OfferList downstreamOffers, ReceiptList receipts, LogRecord extension) {
+        byte[] extensionBytes = serializeExtension(extension);
+        byte[] record = new byte
+                [HEADER_BYTES
+                        + CommitRecordEncoder.BLOCK_LENGTH
+                        + CommitRecordEncoder.offersHeaderLength()
+                        + downstreamOffers.getByteCount()
+                        + CommitRecordEncoder.receiptsHeaderLength()
+                        + receipts.bytes.length
+                        + CommitRecordEncoder.extensionHeaderLength()
+                        + extensionBytes.length];
+        new CommitRecordEncoder()
+                .wrapAndApplyHeader(new FlatBuffer(record), 0, new MessageHeaderEncoder())
+                .holdSeq(holdSeq)
+                .timeMs(timeMs)
+                .putOffers(downstreamOffers.bytes, downstreamOffers.offset, downstreamOffers.getByteCount())
+                .putReceipts(receipts.bytes, 0, receipts.bytes.length)
+                .putExtension(extensionBytes, 0, extensionBytes.length);
+        return new LoggedCommit(
+                UnsafeByteOperations.unsafeWrap(record), holdSeq, timeMs, downstreamOffers, receipts, extension);
+    }
+
+    public static LoggedRecord encodeCompletion(ByteString reservationKey) {
+        byte[] record =
+                new byte[HEADER_BYTES + CompletionRecordEncoder.reservationKeyHeaderLength() + reservationKey.size()];
+        new CompletionRecordEncoder()
+                .wrapAndApplyHeader(new FlatBuffer(record), 0, new MessageHeaderEncoder())
+                .putReservationKey(reservationKey.toByteArray(), 0, reservationKey.size());
+        return new LoggedRecord.Completion(reservationKey, UnsafeByteOperations.unsafeWrap(record));
+    }
+
+    /** Parses a part of the log. Throws {@link IllegalStateException} if it is malformed. */
+    public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+        try {
+            CodedInputStream input = bytes.newCodedInput();
+            input.setRecursionLimit(MAX_NESTING);
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a durable log entry is malformed", e);
+        }
+    }
+
+    private static LoggedHold decodeHold(HoldRecordDecoder decoder, ByteString record) {
+        byte[] key = new byte[decoder.attemptLength()];
+        decoder.getAttempt(key, 0, key.length);
+        byte[] offer = new byte[decoder.offersLength()];
+        decoder.getOffers(offer, 0, offer.length);
+        DecodedAttempt attempt = DecodedAttempt.decodeTrusted(new AttemptKey(key), decoder.pathIndex());
+        OwnLinksDecoder ownLinks = decoder.ownLinks();
+        return new LoggedHold(
+                record,
+                attempt,
+                decoder.seq(),
+                decoder.timeMs(),
+                Load.create(attempt, ownLinks.ingress(), ownLinks.egress()),
+                OfferList.wrapBytes(offer),
+                decoder.extensionLength() == 0
+                        ? Hold.getDefaultInstance()
+                        : parseExtension(Hold.parser(), record, decoder.skipExtension(), decoder.limit()));
+    }
+
+    private static LoggedCommit decodeCommit(CommitRecordDecoder decoder, ByteString record) {
+        byte[] offers = new byte[decoder.offersLength()];
+        decoder.getOffers(offers, 0, offers.length);
+        byte[] receipts = new byte[Objects.checkIndex(decoder.receiptsLength(), record.size())];
+        decoder.getReceipts(receipts, 0, receipts.length);
+        return new LoggedCommit(
+                record,
+                decoder.holdSeq(),
+                decoder.timeMs(),
+                OfferList.wrapBytes(offers),
+                ReceiptList.wrapBytes(receipts),
+                decoder.extensionLength() == 0
+                        ? LogRecord.getDefaultInstance()
+                        : parseExtension(LogRecord.parser(), record, decoder.skipExtension(), decoder.limit()));
+    }
+
+    private static LoggedRecord decodeCompletion(CompletionRecordDecoder decoder, ByteString record) {
+        byte[] key = new byte[decoder.reservationKeyLength()];
+        decoder.getReservationKey(key, 0, key.length);
+        return new LoggedRecord.Completion(UnsafeByteOperations.unsafeWrap(key), record);
+    }
+
+    private static <T> T parseExtension(Parser<T> parser, ByteString record, int length, int end) {
+        return parseMessage(parser, record.substring(end - length, end));
+    }
+
+    private static byte[] serializeExtension(MessageLite extension) {
+        return extension == extension.getDefaultInstanceForType() ? new byte[0] : extension.toByteArray();
+    }
+}
