@@ -11,6 +11,12 @@ public final class Limits {
     public static final int MAX_PATH_DOMAINS = 64;
     public static final int MAX_GROUP_SIZE = 256;
 
+    /** The most events in one answer. */
+    public static final int MAX_EVENT_COUNT = 1000;
+
+    /** A call is answered after this time even if its outcome is not known. */
+    public static final long CALL_TIMEOUT_MS = 5000;
+
     /** A request is refused after this time without progress, and a hold counts as stalled at this age. */
     public static final long DEADLINE_MS = 4000;
 

@@ -3,6 +3,7 @@ package io.bwbroker.core.broker;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
@@ -15,8 +16,6 @@ import java.util.Set;
 
 /** Answers the long polls of the event feeds. */
 final class EventFeeds {
-    private static final int MAX_EVENT_COUNT = 1000;
-
     /** Within the timeout of a call. */
     private static final long MAX_WAIT_MS = 3000;
 
@@ -42,7 +41,7 @@ final class EventFeeds {
         InvalidInputException.checkRange("after", afterSeq, 0, Long.MAX_VALUE - 1);
         Poll poll = new Poll(afterSeq, call);
         long unreadCount = state.getEvents().getLastSeq(feed, state.getHeader()) - afterSeq;
-        if (waitMs <= 0 || unreadCount >= MAX_EVENT_COUNT) {
+        if (waitMs <= 0 || unreadCount >= Limits.MAX_EVENT_COUNT) {
             sendEvents(feed, poll);
         } else if (unreadCount > 0) {
             scheduleAnswers(feed, Set.of(poll));
@@ -70,6 +69,7 @@ final class EventFeeds {
     }
 
     private void sendEvents(String feed, Poll poll) {
-        reader.readHistory(history -> history.listEvents(feed, poll.afterSeq, MAX_EVENT_COUNT), poll.call::succeed);
+        reader.readHistory(
+                history -> history.listEvents(feed, poll.afterSeq, Limits.MAX_EVENT_COUNT), poll.call::succeed);
     }
 }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
 public final class PendingCalls {
-    private static final long TIMEOUT_MS = 5000;
-    /** After {@link PendingCall#onTimeout} has run, the time for the barrier that its answer waits for. */
     private static final long BARRIER_TIMEOUT_MS = 900;
 
     /** One waiting call. All answers but the first are ignored. */
@@ -111,7 +110,7 @@ public final class PendingCalls {
             Runnable action = timeoutAction;
             if (waiter != null) {
                 fail(Reply.Kind.OVERLOADED, RequestQueue.OVERLOAD_DETAIL);
-            } else if (action == null || nowMs - startMs >= TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
+            } else if (action == null || nowMs - startMs >= Limits.CALL_TIMEOUT_MS + BARRIER_TIMEOUT_MS) {
                 fail(Reply.Kind.UNAVAILABLE, "no outcome is known yet; repeat the call");
             } else {
                 timeoutAction = () -> {};
@@ -148,7 +147,7 @@ public final class PendingCalls {
         long nowMs = scheduler.getMonotonicMs();
         List<PendingCall<?>> expiredCalls = new ArrayList<>();
         for (PendingCall<?> call : openCalls) {
-            if (nowMs - call.startMs < TIMEOUT_MS) {
+            if (nowMs - call.startMs < Limits.CALL_TIMEOUT_MS) {
                 break;
             }
             expiredCalls.add(call);

@@ -174,6 +174,10 @@ public final class ApiCall {
         }
     }
 
+    String getCaller() {
+        return share.caller();
+    }
+
     Route getRoute() {
         return match.route();
     }
@@ -187,7 +191,7 @@ public final class ApiCall {
     }
 
     /** Stops counting the call toward the limit of unanswered calls. */
-    void releaseBudget() {
+    public void releaseBudget() {
         if (!finished) {
             finished = true;
             dispatcher.releaseCall(share);

@@ -1,5 +1,7 @@
 package io.bwbroker.node.http;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.bwbroker.node.config.NodeConfig.Member;
 import io.bwbroker.node.http.transport.DeferredFlush;
 import io.bwbroker.node.http.transport.Exchange;
@@ -64,6 +66,7 @@ final class LeaderConnection extends Http2EventAdapter {
     private final Http2ConnectionHandler handler;
     private final List<ApiCall> queuedCalls = new ArrayList<>();
     private final IntObjectMap<Relay> relays = new IntObjectHashMap<>();
+    private final Multiset<String> unsentPollBytesByCaller = HashMultiset.create();
     private @Nullable Channel channel;
     private @Nullable Session session;
     private boolean retired;
@@ -207,7 +210,7 @@ final class LeaderConnection extends Http2EventAdapter {
         if (accept != null) {
             headers.add(HttpHeaderNames.ACCEPT, accept);
         }
-        relays.put(streamId, new Relay(streamId, call));
+        relays.put(streamId, new Relay(streamId, call, unsentPollBytesByCaller));
         ChannelHandlerContext context = target.context();
         byte[] body = exchange.getBody();
         handler.encoder().writeHeaders(context, streamId, headers, 0, body.length == 0, context.newPromise());

@@ -1,5 +1,6 @@
 package io.bwbroker.node.http;
 
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Bytes;
 import io.bwbroker.node.http.transport.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -14,6 +15,13 @@ import java.util.List;
  * that the call can be retried if the leader fails midway. One without is relayed as it arrives.
  */
 final class Relay {
+    /** The leader paces its answers to long polls by what this node takes, which may be more than the clients take. */
+    private static final int MAX_UNSENT_POLL_BYTES_PER_CALLER = 8 << 20;
+
+    private static final Response POLL_SHED =
+            Response.createProblem(429, "the clients of this token have not read their earlier answers");
+
+    private final Multiset<String> unsentPollBytesByCaller;
     private final int streamId;
     private final ApiCall call;
     private final List<byte[]> parts = new ArrayList<>(1);
@@ -23,7 +31,8 @@ final class Relay {
     private int unwrittenChunkCount;
     private long silenceMs;
 
-    Relay(int streamId, ApiCall call) {
+    Relay(int streamId, ApiCall call, Multiset<String> unsentPollBytesByCaller) {
+        this.unsentPollBytesByCaller = unsentPollBytesByCaller;
         this.streamId = streamId;
         this.call = call;
     }
@@ -68,9 +77,22 @@ final class Relay {
             Response response = new Response(status, contentType, body);
             if (status == 503) {
                 call.retryUnknownOutcome(response);
+            } else if (call.getRoute().getMaxWaitMs() > 0) {
+                answerPoll(response);
             } else {
                 call.respond(response);
             }
+        }
+    }
+
+    private void answerPoll(Response response) {
+        String caller = call.getCaller();
+        if (unsentPollBytesByCaller.count(caller) > MAX_UNSENT_POLL_BYTES_PER_CALLER) {
+            call.respond(POLL_SHED);
+        } else {
+            unsentPollBytesByCaller.add(caller, response.body().length);
+            call.getExchange().setCloseListener(() -> unsentPollBytesByCaller.remove(caller, response.body().length));
+            call.respond(response);
         }
     }
 

@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
         new DisruptionRoutes(broker, worker).addTo(routes);
-        new EventRoutes(broker).addTo(routes);
+        new EventRoutes(broker, stateLoop).addTo(routes);
         dispatcher = new Dispatcher(
                 threads,
                 broker,
