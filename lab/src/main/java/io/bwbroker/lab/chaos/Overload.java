@@ -33,6 +33,16 @@ final class Overload {
             createScenario("origin-flood-3x", "3 times one origin's capacity", overload -> overload.runFlood(3, true)),
             createScenario(
                     "origin-flood-10x", "10 times one origin's capacity", overload -> overload.runFlood(10, true)),
+            createScenario(
+                    "peak",
+                    "3 times the capacity for 10 s, until all is answered",
+                    overload -> overload.runPeak(false)),
+            createScenario(
+                    "peak-frozen-cores",
+                    "The same with frozen cores, and clients that wait at most 5 s and time out after 6 s",
+                    overload -> overload.runPeak(true)),
+            createScenario(
+                    "frozen-cores", "Random cores freeze for 5 to 50 ms, as on a busy host", Overload::freezeCores),
             createScenario("burst", "The calls of 10 s arrive in 1 s", Overload::sendBurst),
             createScenario("busy-machine", "Other threads take half of the cores", Overload::occupyCores),
             createScenario("quote-flood", "5,000 open quotes toward a carrier that is down", Overload::floodQuotes),
@@ -42,6 +52,10 @@ final class Overload {
                     ClientFailover::runScenario));
 
     private static final Duration FLOOD_DURATION = Duration.ofSeconds(30);
+    private static final Duration PEAK_DURATION = Duration.ofSeconds(10);
+    private static final RetryPolicy FLOOD_POLICY = RetryPolicy.createDefault(600_000);
+    private static final RetryPolicy SHORT_TIMEOUT_POLICY = new RetryPolicy(
+            false, true, 5_000, FLOOD_POLICY.silenceTimeoutMs(), 6_000, 6_000, 0, 0, FLOOD_POLICY.deadlineMs());
     /** The backlog of a larger flood would take minutes to serve, so its clients leave when it ends. */
     private static final int MAX_DRAINED_FACTOR = 3;
     /** A fast origin gets a shorter flood, and its clients leave too, to stay within one customer's live reservations. */
@@ -107,13 +121,7 @@ final class Overload {
         long termSum = client.readTermSum();
         ResourceUsage.Meter meter = new ResourceUsage.Meter(run.cluster.getManifest());
         LongAdder confirmedCount = new LongAdder();
-        // The millions of 429s stay out of the history.
-        LoadClient floodClient =
-                run.adoptClient(new LoadClient(run.connection, RetryPolicy.createDefault(600_000), answer -> {
-                    if (answer.status() != 429) {
-                        run.history.accept(answer);
-                    }
-                }));
+        LoadClient floodClient = openFloodClient(FLOOD_POLICY);
         Background secondCustomer = startSecondCustomer(createFeeds(true));
         Background flood = startLoad(
                 new LoadRun(
@@ -142,6 +150,44 @@ final class Overload {
             Thread.sleep(RECOVERY_TIME);
         }
         run.addFigure("p99_ms_after", sendNormalLoad(Duration.ofSeconds(1)));
+        requireNoElection(termSum);
+    }
+
+    private void runPeak(boolean busyHost) throws IOException, InterruptedException {
+        try (var _ = busyHost ? new CoreFreezer(run.cluster, run.seed) : null) {
+            double capacityPerS = measureCapacity(false);
+            long termSum = client.readTermSum();
+            LoadClient peakClient = openFloodClient(busyHost ? SHORT_TIMEOUT_POLICY : FLOOD_POLICY);
+            Background secondCustomer = startSecondCustomer(createFeeds(true));
+            LoadReport report = checkReport(
+                    "peak",
+                    createRun(peakClient, createFeeds(false))
+                            .runOpenLoop(MAX_DRAINED_FACTOR * capacityPerS, PEAK_DURATION, run.seed));
+            finishSecondCustomer(secondCustomer);
+            run.addFigure("calls", report.sentCount());
+            run.addFigure("time_over_ideal", report.elapsedS() / (report.sentCount() / capacityPerS));
+            run.addFigure("http_429", report.retries().overloaded());
+            run.addFigure("resent", report.retries().resent());
+            requireNoElection(termSum);
+        }
+    }
+
+    /** The millions of 429s stay out of the history. */
+    private LoadClient openFloodClient(RetryPolicy policy) throws InterruptedException {
+        return run.adoptClient(new LoadClient(run.connection, policy, answer -> {
+            if (answer.status() != 429) {
+                run.history.accept(answer);
+            }
+        }));
+    }
+
+    private void freezeCores() throws IOException, InterruptedException {
+        measureCapacity(false);
+        run.addFigure("p99_ms_before", sendNormalLoad(NORMAL_LOAD_DURATION));
+        long termSum = client.readTermSum();
+        try (var _ = new CoreFreezer(run.cluster, run.seed)) {
+            run.addFigure("p99_ms", sendNormalLoad(NORMAL_LOAD_DURATION));
+        }
         requireNoElection(termSum);
     }
 
