@@ -14,8 +14,11 @@ import java.util.function.Supplier;
 
 /** One run of open-loop or closed-loop load, created on the thread that calls its {@code run} method. */
 public final class LoadRun {
-    /** Send times are rounded up to a multiple of this, which limits wake-ups at high rates. */
-    private static final long SEND_TICK_NANOS = 500_000;
+    /** Send times are rounded up to a tick, which grows with the rate so that calls share wake-ups and TLS records. */
+    private static final long MIN_TICK_NANOS = 500_000;
+
+    private static final long MAX_TICK_NANOS = 2_000_000;
+    private static final double MAX_TICK_RATE_PER_S = 40_000;
     /** Calls reach their event loops in batches, up to this long before they are due. */
     private static final long LOOKAHEAD_NANOS = 20_000_000;
 
@@ -57,6 +60,8 @@ public final class LoadRun {
     /** Sends calls at Poisson arrival times, however slow the answers are, and waits for all final answers. */
     public LoadReport runOpenLoop(double ratePerS, Duration duration, long seed) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
+        long tickNanos =
+                Math.clamp((long) (MAX_TICK_NANOS * ratePerS / MAX_TICK_RATE_PER_S), MIN_TICK_NANOS, MAX_TICK_NANOS);
         return measureRun((statistics, startNanos) -> {
             double offsetNanos = 0;
             while (!stopRequested && offsetNanos < duration.toNanos()) {
@@ -65,7 +70,7 @@ public final class LoadRun {
                 if (remainingNanos > LOOKAHEAD_NANOS) {
                     LockSupport.parkNanos(remainingNanos - LOOKAHEAD_NANOS / 2);
                 } else {
-                    scheduleCall(statistics, scheduledNanos);
+                    scheduleCall(statistics, scheduledNanos, tickNanos);
                     offsetNanos += random.nextExponential() * 1e9 / ratePerS;
                 }
             }
@@ -102,10 +107,10 @@ public final class LoadRun {
         }
     }
 
-    private void scheduleCall(LoadStatistics statistics, long scheduledNanos) {
+    private void scheduleCall(LoadStatistics statistics, long scheduledNanos, long tickNanos) {
         LoadCall call = calls.get();
         statistics.recordCall();
-        long sendNanos = Math.ceilDiv(scheduledNanos, SEND_TICK_NANOS) * SEND_TICK_NANOS;
+        long sendNanos = Math.ceilDiv(scheduledNanos, tickNanos) * tickNanos;
         client.getEventLoop(call.domain())
                 .schedule(
                         () -> sendCall(call, statistics, scheduledNanos, () -> {}),
