@@ -41,6 +41,7 @@ paths:
         "409":
           description: Refused. Final.
           content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "410": {$ref: "#/components/responses/WrittenOff"}
         "421":
           description: The source site belongs to another domain.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -61,6 +62,7 @@ paths:
         "404":
           description: The customer has no such request ID here.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/WrittenOff"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -81,6 +83,7 @@ paths:
         "409":
           description: The reservation is pending or refused.
           content: {application/json: {schema: {$ref: "#/components/schemas/Reservation"}}}
+        "410": {$ref: "#/components/responses/WrittenOff"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -123,6 +126,7 @@ paths:
         "409":
           description: Every member is refused, and nothing is charged or replaced. Final.
           content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "410": {$ref: "#/components/responses/WrittenOff"}
         "421":
           description: A source site belongs to another domain.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -143,6 +147,7 @@ paths:
         "404":
           description: The customer has no such group ID here.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/WrittenOff"}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -755,6 +760,12 @@ paths:
         "200":
           description: The change is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/WriteOff"}}}
+        "202":
+          description: The write-off is durable and still under way. Repeat the call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteOff"}}}
+        "404":
+          description: The directory has no other domain with this ID.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
           description: The neighbour is connected.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -942,6 +953,9 @@ components:
         400 invalid, 401 no valid token, 403 the wrong kind of token, 404 unknown, 405 the wrong method, 408 too slow,
         413, 414 and 431 too large. Nothing is recorded. 500 is a defect of the node.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    WrittenOff:
+      description: A write-off ended the request before its outcome was established. Nothing stays booked. Final.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Retry:
       description: No outcome is known. Repeat the call, with the same request ID.
       headers:
@@ -1075,6 +1089,8 @@ components:
         request_id: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
         state: {$ref: "#/components/schemas/State", description: "Present if confirmed. A terminated reservation is released."}
+        uncertain: {type: boolean, description: "The commit is under way. In a listing, the request may already be confirmed."}
+        written_off: {type: boolean, description: "In a listing: the request has ended with 410, and has no outcome."}
         source: {type: string}
         destination: {type: string}
         mbps: {type: integer, format: int64}

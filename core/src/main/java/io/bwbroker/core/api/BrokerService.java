@@ -6,7 +6,6 @@ import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Termination;
@@ -52,16 +51,16 @@ public interface BrokerService {
     void listEvents(String feed, long afterSeq, long waitMs, Consumer<Reply<List<Event>>> callback);
 
     /** Accepts {@code outage}, which has no serial, whatever is booked. */
-    void putOutage(String actor, Outage outage, Consumer<Reply<OutageStatus>> callback);
+    void putOutage(String actor, Outage outage, Consumer<Reply<Outage>> callback);
 
-    void getOutage(String id, Consumer<Reply<OutageStatus>> callback);
+    void getOutage(String id, Consumer<Reply<Outage>> callback);
 
     void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback);
 
-    /** Replies once every domain has released the reservation, or with an incomplete termination after 3 s. */
+    /** Replies once every domain has released the reservation, or with an incomplete termination after 5 s. */
     void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback);
 
-    /** Ends the holds and allocations that depend on a neighbour that is not connected. */
+    /** Ends the holds and allocations that depend on a neighbour that is not connected. After 5 s the result is incomplete. */
     void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback);
 
     /** Replies with the progress of the recovery from a restore or a rollback. */

@@ -33,6 +33,6 @@ public interface DomainView {
     /** Returns the counts of ledger records. The MAC key is cleared. */
     StateHeader getCounts();
 
-    /** Returns the number of reservations that are undecided, committing or releasing. */
+    /** Returns the number of reservations that are undecided or committing. */
     int getOpenReservationCount();
 }

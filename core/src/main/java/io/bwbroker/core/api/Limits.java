@@ -23,6 +23,9 @@ public final class Limits {
     /** The rule that a refusal names if the cause lies in the other members of a group. */
     public static final String GROUP_RULE = "group";
 
+    /** The rule of the tombstone that replaces a written-off hold. */
+    public static final String WRITE_OFF_RULE = "written_off";
+
     public static final int MAX_REFUND_TIERS = 16;
     public static final int MAX_DETAIL_LENGTH = 512;
     public static final int MAX_DOCUMENT_BYTES = 256 << 10;

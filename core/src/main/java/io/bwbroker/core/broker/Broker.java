@@ -40,7 +40,6 @@ import io.bwbroker.proto.Event;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -177,8 +176,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new DisruptionRecorder(
                         state, log, reader, scheduler, clockGuard, environment, coordinator, guard::isOperating),
                 guard::hasCollected);
-        TerminationHandler terminations = new TerminationHandler(
-                state, log, reader, scheduler, environment, coordinator.getParticipant(), notices);
+        TerminationHandler terminations =
+                new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
+        OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
+        coordinator.addResumeListener(terminations::resumeTerminations);
+        coordinator.addResumeListener(outages::resumeAnnouncements);
         leadership = new Leadership(
                 log,
                 scheduler,
@@ -187,9 +189,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 coordinator.getParticipant(),
                 customers,
                 new GroupHandler(state, log, reader, coordinator, customers),
-                new OperatorHandler(state, log, environment, configChanges, terminations),
+                new OperatorHandler(state, log, environment, configChanges, reader),
                 notices,
-                new OutageHandler(state, reader, scheduler, clockGuard, environment, configChanges, notices),
+                outages,
                 terminations,
                 new EventFeeds(state, reader, scheduler));
         runAsLeader(leader -> {
@@ -330,12 +332,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
-    public void putOutage(String actor, Outage outage, Consumer<Reply<OutageStatus>> callback) {
+    public void putOutage(String actor, Outage outage, Consumer<Reply<Outage>> callback) {
         handleWitnessedCall(callback, (leader, call) -> leader.outages.putOutage(actor, outage, call));
     }
 
     @Override
-    public void getOutage(String id, Consumer<Reply<OutageStatus>> callback) {
+    public void getOutage(String id, Consumer<Reply<Outage>> callback) {
         handleWitnessedCall(callback, (leader, call) -> leader.outages.getOutage(id, call));
     }
 

@@ -5,16 +5,18 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.disruption.TerminationHandler;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 
 /** Appends what is not signalling: changes of configuration and documents. */
@@ -23,16 +25,11 @@ record OperatorHandler(
         LeaderLog log,
         BrokerEnvironment environment,
         ConfigChanges configChanges,
-        TerminationHandler terminations) {
+        StoreReader reader) {
 
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         if (change.hasRemoveDescriptor()) {
-            terminations.listBorderAttempts(
-                    change.getRemoveDescriptor(),
-                    attempts -> call.runHandler(() -> {
-                        checkBorderUnused(change.getRemoveDescriptor(), attempts.size());
-                        appendChange(actor, change, call);
-                    }));
+            removeDescriptor(actor, change, call);
         } else {
             appendChange(actor, change, call);
         }
@@ -47,6 +44,26 @@ record OperatorHandler(
                                 .setContent(content)
                                 .setTimeMs(environment.getDomainTimeMs())))
                 .runWhenDurable(() -> call.succeed(true));
+    }
+
+    private void removeDescriptor(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
+        String neighbourId = change.getRemoveDescriptor();
+        long nowS = environment.getDomainTimeMs() / 1000;
+        int[] allocationCount = {0};
+        Sweep<Hold> sweep = new Sweep<>(
+                reader,
+                () -> (history, cursor) -> history.listLiveHolds(
+                        cursor, nowS, hold -> Borders.crossesBorder(hold, neighbourId), Sweep.PAGE_SIZE),
+                _ -> allocationCount[0]++);
+        call.onTimeout(() -> {
+            sweep.cancel();
+            call.runHandler(() -> checkBorderUnused(neighbourId, allocationCount[0]));
+        });
+        sweep.setCompletionListener(() -> call.runHandler(() -> {
+            checkBorderUnused(neighbourId, allocationCount[0]);
+            appendChange(actor, change, call);
+        }));
+        sweep.start();
     }
 
     private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {

@@ -1,79 +1,82 @@
 package io.bwbroker.core.disruption;
 
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Signal;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Carries disruptions to the origins of their attempts, and repeats them until an origin answers that it has recorded them. */
 public final class NoticeSender {
-    private static final long MIN_INTERVAL_MS = 500;
-    private static final long MAX_INTERVAL_MS = 4000;
-    private static final long MAX_WRITTEN_OFF_INTERVAL_MS = 60_000;
-
-    /** The unanswered notices of one queue. It limits the backlog in the domains, and the cost of an origin that is down. */
-    private static final int WINDOW_SIZE = 512;
-
-    /** 4,000 notices a second leave the domains time for their setups. */
-    private static final long ROUND_INTERVAL_MS = 10;
-
-    private static final int MAX_NOTICES_PER_ROUND = 40;
-
-    private static final Comparator<Notice> SEND_ORDER =
-            Comparator.<Notice>comparingInt(notice -> notice.sendCount).thenComparingLong(notice -> notice.startS);
-
     private record Key(ByteString attempt, long serial) {}
 
-    /** Repetitions have a queue of their own, so that notices that get no answer delay no new one. */
-    private record QueueKey(String origin, String neighbourId, boolean repeated) {}
-
-    private static final class Notice {
-        final Key key;
-        final String origin;
-        final String neighbourId;
-        final long startS;
+    /** Tells the origin of an attempt about a disruption. */
+    class Notice extends Outbox.AttemptEntry {
         final Disruption disruption;
-        final Runnable onNoted;
-        int sendCount;
-        long dueMs;
+        private final Sweep<?> source;
 
-        @Nullable
-        NoticeQueue queue;
-
-        Notice(LocalAttempt local, Disruption disruption, Runnable onNoted) {
-            this.key = new Key(local.key(), disruption.getSerial());
-            this.origin = local.attempt().getDomains(0);
-            this.neighbourId = local.getUpstreamDomain();
-            this.startS = local.attempt().getStartS();
+        /** {@code source} finds the notice again. */
+        Notice(LocalAttempt local, Disruption disruption, Sweep<?> source) {
+            super(local);
             this.disruption = disruption;
-            this.onNoted = onNoted;
+            this.source = source;
         }
-    }
 
-    private static final class NoticeQueue {
-        /** It may contain notices that have been answered or replaced. */
-        final Queue<Notice> waiting = new PriorityQueue<>(SEND_ORDER);
+        /** {@code replacementId} is {@code Signal.replaced_by}. */
+        void onNoted(String replacementId) {}
 
-        final Set<Notice> unanswered = new LinkedHashSet<>();
+        /** Replaces an earlier notice of the same outage, and does nothing if an equal one is under way. */
+        final void start() {
+            Notice earlier = notices.get(getKey());
+            if (earlier == null || !earlier.disruption.equals(disruption)) {
+                if (earlier != null) {
+                    earlier.cancel();
+                }
+                notices.put(getKey(), this);
+                scheduler.getOutbox().add(this);
+            }
+        }
+
+        @Override
+        protected final String getNeighbourId() {
+            return local.getUpstreamDomain();
+        }
+
+        @Override
+        protected final void send() {
+            relayNotice(local, disruption);
+        }
+
+        @Override
+        protected final List<String> getDomains() {
+            return super.getDomains().subList(0, local.index() + 1);
+        }
+
+        @Override
+        protected final Sweep<?> getSource() {
+            return source;
+        }
+
+        @Override
+        protected final void onEvicted() {
+            notices.remove(getKey());
+        }
+
+        private Key getKey() {
+            return new Key(local.key(), disruption.getSerial());
+        }
     }
 
     private final DomainState state;
@@ -81,12 +84,10 @@ public final class NoticeSender {
     private final BrokerEnvironment environment;
     private final DisruptionRecorder origin;
     private final BooleanSupplier operating;
-    private final Scheduler.PeriodicCheck timeoutCheck;
-    private final Map<Key, Notice> notices = new HashMap<>();
-    private final Map<QueueKey, NoticeQueue> queues = new LinkedHashMap<>();
-    private boolean roundScheduled;
 
-    /** Nothing is sent or recorded while {@code operating} is false. */
+    private final Map<Key, Notice> notices = new HashMap<>();
+
+    /** The origin records nothing while {@code operating} is false. */
     public NoticeSender(
             DomainState state,
             Scheduler scheduler,
@@ -98,7 +99,6 @@ public final class NoticeSender {
         this.environment = environment;
         this.origin = origin;
         this.operating = operating;
-        this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
     }
 
     /** Handles {@code DISRUPTED} and {@code NOTED}. */
@@ -107,6 +107,7 @@ public final class NoticeSender {
         boolean noted = signal.getType() == Signal.Type.NOTED;
         if (local == null
                 || signal.getDisruptionsCount() != 1
+                || !(signal.getReplacedBy().isEmpty() || Identifiers.isValidRequestId(signal.getReplacedBy()))
                 || !neighbourId.equals(noted ? local.getUpstreamDomain() : local.getDownstreamDomain())
                 || !fitsPath(local, signal.getDisruptions(0), noted ? local.index() : local.index() + 1)) {
             environment.logEvent(
@@ -114,120 +115,42 @@ public final class NoticeSender {
                     "",
                     signal.getType() + " from " + neighbourId + ": the disruption does not fit the path");
         } else if (noted) {
-            relayAnswer(local, signal.getDisruptions(0));
+            relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());
         } else {
             relayNotice(local, signal.getDisruptions(0));
         }
     }
 
-    /** Returns how long to wait for the answer to a signal about {@code disruption} that repeats {@code sendCount} earlier ones. */
-    static long getIntervalMs(Disruption disruption, int sendCount) {
-        return Math.min(
-                LongMath.saturatedMultiply(MIN_INTERVAL_MS, LongMath.saturatedPow(2, sendCount)),
-                disruption.getWrittenOffDomain().isEmpty() ? MAX_INTERVAL_MS : MAX_WRITTEN_OFF_INTERVAL_MS);
-    }
-
-    boolean isOperating() {
-        return operating.getAsBoolean();
-    }
-
-    /** Replaces an earlier notice of the same outage. */
-    void addNotice(LocalAttempt local, Disruption disruption, Runnable onNoted) {
-        Notice notice = new Notice(local, disruption, onNoted);
-        removeNotice(notice.key);
-        notices.put(notice.key, notice);
-        enqueueNotice(notice);
-        scheduleRound();
-        timeoutCheck.ensureScheduled();
-    }
-
-    private void removeNotice(Key key) {
-        Notice notice = notices.remove(key);
-        if (notice != null && notice.queue != null) {
-            notice.queue.unanswered.remove(notice);
-        }
-    }
-
-    private void enqueueNotice(Notice notice) {
-        notice.queue = queues.computeIfAbsent(
-                new QueueKey(notice.origin, notice.neighbourId, notice.sendCount > 0), _ -> new NoticeQueue());
-        notice.queue.waiting.add(notice);
-    }
-
-    private boolean checkTimeouts() {
-        long nowMs = scheduler.getMonotonicMs();
-        List<Notice> overdue = new ArrayList<>();
-        for (NoticeQueue queue : queues.values()) {
-            queue.unanswered.removeIf(notice -> notice.dueMs <= nowMs && overdue.add(notice));
-        }
-        overdue.forEach(this::enqueueNotice);
-        queues.values().removeIf(queue -> queue.waiting.isEmpty() && queue.unanswered.isEmpty());
-        scheduleRound();
-        return !queues.isEmpty();
-    }
-
-    private void scheduleRound() {
-        if (!roundScheduled && findNextQueue() != null) {
-            roundScheduled = true;
-            scheduler.schedule(ROUND_INTERVAL_MS, this::runRound);
-        }
-    }
-
-    private void runRound() {
-        for (int count = 0; count < MAX_NOTICES_PER_ROUND; count++) {
-            NoticeQueue queue = findNextQueue();
-            if (queue == null) {
-                break;
-            }
-            Notice notice = queue.waiting.remove();
-            if (notice.equals(notices.get(notice.key))) {
-                notice.dueMs = scheduler.getMonotonicMs() + getIntervalMs(notice.disruption, notice.sendCount++);
-                queue.unanswered.add(notice);
-                relayNotice(LocalAttempt.parseStored(notice.key.attempt, state.getDomainId()), notice.disruption);
-            }
-        }
-        roundScheduled = false;
-        scheduleRound();
-    }
-
-    /** Returns the queue whose first notice is to be sent next, or null if none may be sent. */
-    private @Nullable NoticeQueue findNextQueue() {
-        return queues.values().stream()
-                .filter(queue -> isOperating() && !queue.waiting.isEmpty() && queue.unanswered.size() < WINDOW_SIZE)
-                .min(Comparator.comparing(queue -> queue.waiting.element(), SEND_ORDER))
-                .orElse(null);
-    }
-
-    private void relayNotice(LocalAttempt local, Disruption disruption) {
+    void relayNotice(LocalAttempt local, Disruption disruption) {
         if (!local.isOrigin()) {
-            sendSignal(local.getUpstreamDomain(), Signal.Type.DISRUPTED, local, disruption);
-        } else if (isOperating()) {
-            origin.recordDisruption(local, disruption, () -> relayAnswer(local, disruption));
+            environment.sendSignal(
+                    local.getUpstreamDomain(),
+                    createSignal(Signal.Type.DISRUPTED, local, disruption).build());
+        } else if (operating.getAsBoolean()) {
+            origin.recordDisruption(local, disruption, replacementId -> relayAnswer(local, disruption, replacementId));
         }
     }
 
-    private void relayAnswer(LocalAttempt local, Disruption disruption) {
+    private void relayAnswer(LocalAttempt local, Disruption disruption, String replacementId) {
         if (!disruption.getDomain().equals(state.getDomainId())) {
-            sendSignal(local.getDownstreamDomain(), Signal.Type.NOTED, local, disruption);
+            environment.sendSignal(
+                    local.getDownstreamDomain(),
+                    createSignal(Signal.Type.NOTED, local, disruption)
+                            .setReplacedBy(replacementId)
+                            .build());
             return;
         }
         Key key = new Key(local.key(), disruption.getSerial());
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
-            removeNotice(key);
-            scheduleRound();
-            scheduler.enqueue(notice.onNoted);
+            notices.remove(key);
+            notice.complete();
+            scheduler.enqueue(() -> notice.onNoted(replacementId));
         }
     }
 
-    private void sendSignal(String neighbourId, Signal.Type type, LocalAttempt local, Disruption disruption) {
-        environment.sendSignal(
-                neighbourId,
-                Signal.newBuilder()
-                        .setType(type)
-                        .setAttempt(local.key())
-                        .addDisruptions(disruption)
-                        .build());
+    private static Signal.Builder createSignal(Signal.Type type, LocalAttempt local, Disruption disruption) {
+        return Signal.newBuilder().setType(type).setAttempt(local.key()).addDisruptions(disruption);
     }
 
     /** Returns whether the domain of {@code disruption} is at {@code minIndex} or further down the path, beside its link. */

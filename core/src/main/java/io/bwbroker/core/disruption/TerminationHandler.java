@@ -8,232 +8,286 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.Outbox;
+import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.proto.Allocation;
+import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends reservations on an operator's word. This domain and those downstream release at once, so that no upstream carrier can
- * keep the capacity by not answering. The origin then releases the rest.
+ * Ends reservations on an operator's word. The origin is asked first, so that it orders the termination and any replacement. If it
+ * does not answer, this domain and those downstream release by themselves, so no upstream carrier can keep the capacity.
  */
 public final class TerminationHandler {
-    /** Within the timeout of a call. */
-    private static final long COMPLETION_WAIT_MS = 3000;
+    private final class TerminationNotice extends NoticeSender.Notice {
+        private final Termination termination;
 
-    private static final long RECOVERY_POLL_INTERVAL_MS = 1000;
+        TerminationNotice(LocalAttempt local, Termination termination) {
+            notices.super(local, termination.getDisruption(), sweep);
+            this.termination = termination;
+        }
+
+        @Override
+        protected void onStalled() {
+            if (!local.isOrigin() && releasingAttempts.add(local.key())) {
+                reader.scheduler().getOutbox().add(new OwnRelease(local, disruption));
+            }
+        }
+
+        @Override
+        void onNoted(String replacementId) {
+            if (replacementId.isEmpty()) {
+                // An origin that has lost the reservation answers without a RELEASE.
+                onStalled();
+            }
+            if (termination.equals(findTermination(termination.getReservationId()))) {
+                log.append(LogRecord.newBuilder()
+                                .setTermination(termination.toBuilder()
+                                        .setComplete(true)
+                                        .setReplacedBy(replacementId)))
+                        .markAwaited();
+                callsByReservationId
+                        .removeAll(termination.getReservationId())
+                        .forEach(call -> answerCall(termination.getReservationId(), call));
+            }
+        }
+    }
+
+    /** Releases here and downstream, until the credit shows that the downstream domains have released. */
+    private final class OwnRelease extends Outbox.AttemptEntry {
+        private final Disruption disruption;
+
+        OwnRelease(LocalAttempt local, Disruption disruption) {
+            super(local);
+            this.disruption = disruption;
+        }
+
+        @Override
+        protected void send() {
+            if (!isCredited()) {
+                participant.terminate(local, disruption);
+                if (Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain())) {
+                    participant.presumeReleased(local);
+                }
+            }
+            if (isCredited()) {
+                releasingAttempts.remove(local.key());
+                cancel();
+            }
+        }
+
+        @Override
+        protected List<String> getDomains() {
+            return super.getDomains().subList(local.index(), local.attempt().getDomainsCount());
+        }
+
+        @Override
+        protected Sweep<?> getSource() {
+            return sweep;
+        }
+
+        @Override
+        protected void onEvicted() {
+            releasingAttempts.remove(local.key());
+        }
+
+        private boolean isCredited() {
+            Segment segment = log.findSegment(local);
+            return segment != null && (!segment.hasHold() || (segment.hasReleasedAtS() && !segment.getCreditPending()));
+        }
+    }
 
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
-    private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final Participant participant;
     private final NoticeSender notices;
-    private final BatchQueue batches;
+    private final Sweep<Termination> sweep;
+    private final Set<ByteString> releasingAttempts = new HashSet<>();
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
-    /** A neighbour has calls exactly while its write-off is in progress. */
-    private final SetMultimap<String, PendingCall<WriteOffResult>> callsByNeighbourId = LinkedHashMultimap.create();
+    private final Map<String, WriteOff> writeOffsByNeighbourId = new HashMap<>();
 
     public TerminationHandler(
             DomainState state,
-            LeaderLog log,
             StoreReader reader,
-            Scheduler scheduler,
             BrokerEnvironment environment,
             Participant participant,
             NoticeSender notices) {
         this.state = state;
-        this.log = log;
+        this.log = reader.log();
         this.reader = reader;
-        this.scheduler = scheduler;
         this.environment = environment;
         this.participant = participant;
         this.notices = notices;
-        this.batches = new BatchQueue(log, scheduler, notices::isOperating);
-        resumeStoredTerminations(-1);
+        this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
     }
 
-    /** A recovery can return more of them. {@code resumedCount} is the number of recovered records at the last reading. */
-    private void resumeStoredTerminations(long resumedCount) {
-        long recoveredCount = state.getHeader().getRecoveredCount();
-        if (recoveredCount != resumedCount) {
-            reader.readHistory(
-                    history -> history.listRows(
-                            Table.TERMINATION, Termination.parser(), termination -> !termination.getComplete()),
-                    terminations -> batches.addTasks(terminations, this::executeTermination));
-        }
-        if (state.findRecoveryState() != null) {
-            scheduler.schedule(RECOVERY_POLL_INTERVAL_MS, () -> resumeStoredTerminations(recoveredCount));
-        }
+    /** Continues the terminations and write-offs that an earlier leader has begun, or a recovery has returned. */
+    public void resumeTerminations() {
+        sweep.start();
     }
 
     public void terminate(String actor, String reservationId, String reason, PendingCall<Termination> call) {
-        checkReason(reason);
-        long nowS = environment.getDomainTimeMs() / 1000;
-        reader.readHistory(
-                history -> history.listAttempts(
-                        history.listAllocations(
-                                nowS,
-                                allocation -> allocation.getReservationId().equals(reservationId)),
-                        _ -> true),
-                attempts -> {
-                    Termination termination = findTermination(reservationId);
-                    if (termination == null && attempts.isEmpty()) {
-                        call.complete(new Reply.Failure<>(
-                                Reply.Kind.NOT_FOUND,
-                                "reservation_id",
-                                "this domain has no current or future allocation of " + reservationId));
-                        return;
-                    }
-                    // The stored one may be the write-off of an earlier attempt's hold.
-                    if (termination == null || !(attempts.isEmpty() || attempts.contains(termination.getAttempt()))) {
-                        termination = startTermination(
-                                actor,
-                                attempts.getFirst(),
-                                createDisruption(reason).build());
-                    }
-                    callsByReservationId.put(reservationId, call);
-                    scheduler.schedule(
-                            termination.getComplete() ? 0 : COMPLETION_WAIT_MS, () -> answerCalls(reservationId));
-                });
+        Disruption disruption = createDisruption(reason).build();
+        Termination earlier = findTermination(reservationId);
+        if (earlier != null
+                && !earlier.getComplete()
+                && earlier.getDisruption().getWrittenOffDomain().isEmpty()) {
+            awaitCompletion(reservationId, call);
+            return;
+        }
+        reader.readHistory(history -> history.findLiveHolds(reservationId, disruption.getStartS()), holds -> {
+            Termination stored = findTermination(reservationId);
+            // The stored one may be the write-off of an earlier attempt's hold.
+            if (!holds.isEmpty()
+                    && (stored == null
+                            || holds.stream()
+                                    .noneMatch(hold -> hold.getAttempt().equals(stored.getAttempt())))) {
+                startTermination(actor, parseAttempt(holds.getFirst().getAttempt()), disruption);
+                awaitCompletion(reservationId, call);
+            } else if (stored == null || stored.getAttempt().isEmpty()) {
+                call.complete(new Reply.Failure<>(
+                        Reply.Kind.NOT_FOUND,
+                        "reservation_id",
+                        "this domain has no current or future allocation of " + reservationId));
+            } else if (!stored.getComplete()) {
+                awaitCompletion(reservationId, call);
+            } else {
+                if (!holds.isEmpty()
+                        && disruption.getStartS() - stored.getDisruption().getStartS() > Limits.DEADLINE_MS / 1000) {
+                    // The origin has claimed a replacement and sent no RELEASE.
+                    new TerminationNotice(parseAttempt(stored.getAttempt()), stored).onStalled();
+                }
+                answerCall(reservationId, call);
+            }
+        });
     }
 
     /** Ends everything that waits for {@code neighbourId} or crosses the border with it. A repetition joins it, or changes nothing. */
     public void writeOff(String actor, String neighbourId, String reason, PendingCall<WriteOffResult> call) {
-        checkReason(reason);
-        boolean inProgress = callsByNeighbourId.containsKey(neighbourId);
-        callsByNeighbourId.put(neighbourId, call);
-        if (inProgress) {
-            return;
+        Termination order = Termination.newBuilder()
+                .setReservationId(neighbourId)
+                .setDisruption(createDisruption(reason).setWrittenOffDomain(neighbourId))
+                .setActor(actor)
+                .build();
+        if (neighbourId.equals(state.getDomainId())
+                || state.getConfig().getMessage().getDirectory().getDomainsList().stream()
+                        .noneMatch(domain -> domain.getId().equals(neighbourId))) {
+            throw new InvalidInputException(
+                    Reply.Kind.NOT_FOUND, "neighbour", "the directory has no other domain " + neighbourId);
         }
-        Disruption disruption =
-                createDisruption(reason).setWrittenOffDomain(neighbourId).build();
-        List<ByteString> heldAttempts = state.getHolds().getHolds().stream()
-                .filter(hold -> hold.getUpstreamDomain().equals(neighbourId))
-                .map(Hold::getAttempt)
-                .toList();
-        int holdCount = participant.writeOffHolds(neighbourId);
-        // An origin that has decided on such a hold would otherwise repeat its COMMIT for good.
-        heldAttempts.forEach(attempt -> startTermination(actor, attempt, disruption));
-        environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
-        listBorderAttempts(neighbourId, attempts -> {
-            batches.addTasks(attempts, attempt -> startTermination(actor, attempt, disruption));
-            WriteOffResult result = WriteOffResult.newBuilder()
-                    .setHoldCount(holdCount)
-                    .setAllocationCount(attempts.size())
-                    .build();
-            presumeCredits(
-                    neighbourId,
-                    () -> callsByNeighbourId
-                            .removeAll(neighbourId)
-                            .forEach(waiting -> waiting.completeAfterBarrier(new Reply.Success<>(result))));
-        });
+        if (!writeOffsByNeighbourId.containsKey(neighbourId)) {
+            log.append(LogRecord.newBuilder().setTermination(order));
+            environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
+        }
+        startWriteOff(order).addCall(call);
     }
 
-    /** Lists the serialized attempts of the current and future allocations that cross the border with {@code neighbourId}. */
-    public void listBorderAttempts(String neighbourId, Consumer<List<ByteString>> onResult) {
-        long nowS = environment.getDomainTimeMs() / 1000;
-        Predicate<Allocation> filter =
-                Borders.createAllocationFilter(state.getConfig().getTopology(), state.getDomainId(), neighbourId);
-        reader.readHistory(
-                history -> history.listAttempts(
-                        history.listAllocations(nowS, filter), hold -> Borders.crossesBorder(hold, neighbourId)),
-                onResult);
-    }
-
-    /** Completes the releases that wait for {@code neighbourId}. {@code onDone} follows them, and all earlier tasks. */
-    private void presumeCredits(String neighbourId, Runnable onDone) {
-        reader.readHistory(
-                history -> history.listRows(
-                        Table.PENDING_CREDIT,
-                        Hold.parser(),
-                        hold -> hold.getDownstreamDomain().equals(neighbourId)),
-                holds -> {
-                    batches.addTasks(holds, hold -> participant.presumeReleased(parseAttempt(hold.getAttempt())));
-                    batches.addTask(onDone);
-                });
-    }
-
-    private Termination startTermination(String actor, ByteString attempt, Disruption disruption) {
+    void startTermination(String actor, LocalAttempt local, Disruption disruption) {
         Termination termination = Termination.newBuilder()
-                .setReservationId(parseAttempt(attempt).getReservationId())
-                .setAttempt(attempt)
+                .setReservationId(local.getReservationId())
+                .setAttempt(local.key())
                 .setDisruption(disruption)
                 .setActor(actor)
                 .build();
-        // No other domain may act on a termination that a failover can lose.
-        log.append(LogRecord.newBuilder().setTermination(termination)).runWhenDurable(() -> {
-            environment.logEvent(
-                    "terminated", termination.getReservationId(), "by " + actor + ": " + disruption.getReason());
-            scheduler.enqueue(() -> executeTermination(termination));
-        });
-        return termination;
-    }
-
-    /** The origin's release is begun by its coordinator, when it gets the notice. */
-    private void executeTermination(Termination termination) {
-        LocalAttempt local = parseAttempt(termination.getAttempt());
-        if (!local.isOrigin()) {
-            releaseSegment(termination, 0);
+        // No other domain may act on a termination that a failover can lose. The order of a write-off is durable
+        // already.
+        PendingEntry entry = log.append(LogRecord.newBuilder().setTermination(termination));
+        if (disruption.getWrittenOffDomain().isEmpty()) {
+            entry.runWhenDurable(() -> {
+                environment.logEvent(
+                        "terminated", termination.getReservationId(), "by " + actor + ": " + disruption.getReason());
+                reader.scheduler().enqueue(() -> execute(termination));
+            });
+        } else {
+            execute(termination);
         }
-        notices.addNotice(local, termination.getDisruption(), () -> {
-            log.append(LogRecord.newBuilder()
-                            .setTermination(termination.toBuilder().setComplete(true)))
-                    .markAwaited();
-            answerCalls(termination.getReservationId());
-        });
     }
 
-    /** Releases here and downstream, and repeats that until the credit shows that the downstream domains have released. */
-    private void releaseSegment(Termination termination, int sendCount) {
-        LocalAttempt local = parseAttempt(termination.getAttempt());
-        Segment segment = log.findSegment(local);
-        if (segment != null && (!segment.hasHold() || (segment.hasReleasedAtS() && !segment.getCreditPending()))) {
+    private @Nullable Termination findTermination(String reservationId) {
+        return log.find(createKey(reservationId), Termination.parser());
+    }
+
+    private void execute(Termination termination) {
+        if (!termination.equals(findTermination(termination.getReservationId()))) {
             return;
         }
-        participant.terminate(local, termination.getDisruption());
-        if (Disruptions.isWriteOff(termination.getDisruption(), local.getDomain(), local.getDownstreamDomain())) {
-            participant.presumeReleased(local);
-        } else if (!local.isLast()) {
-            scheduler.schedule(
-                    NoticeSender.getIntervalMs(termination.getDisruption(), sendCount),
-                    () -> batches.addTask(() -> releaseSegment(termination, sendCount + 1)));
+        if (termination.getAttempt().isEmpty()) {
+            startWriteOff(termination);
+            return;
         }
+        TerminationNotice notice = new TerminationNotice(parseAttempt(termination.getAttempt()), termination);
+        notice.start();
+        if (!termination.getDisruption().getWrittenOffDomain().isEmpty()) {
+            // In a task of its own, because its answer is not seen before its timeout, and so must not fill a sweep's
+            // window.
+            reader.scheduler().enqueue(notice::onStalled);
+            if (termination.getDisruption().getWrittenOffDomain().equals(notice.local.getUpstreamDomain())) {
+                reader.scheduler().enqueue(notice::markStalled);
+            }
+        }
+    }
+
+    private WriteOff startWriteOff(Termination order) {
+        return writeOffsByNeighbourId.computeIfAbsent(
+                order.getReservationId(),
+                neighbourId -> new WriteOff(order, reader, participant, notices, this, () -> {
+                    writeOffsByNeighbourId.remove(neighbourId);
+                    log.append(LogRecord.newBuilder()
+                            .setTermination(order.toBuilder().setComplete(true)));
+                }));
+    }
+
+    private void awaitCompletion(String reservationId, PendingCall<Termination> call) {
+        callsByReservationId.put(reservationId, call);
+        call.onTimeout(() -> {
+            callsByReservationId.remove(reservationId, call);
+            answerCall(reservationId, call);
+        });
+    }
+
+    private void answerCall(String reservationId, PendingCall<Termination> call) {
+        Termination termination = Objects.requireNonNull(findTermination(reservationId));
+        call.completeAfterBarrier(
+                termination.getReplacedBy().isEmpty()
+                        ? new Reply.Success<>(termination)
+                        : new Reply.Failure<>(
+                                Reply.Kind.NOT_FOUND,
+                                "reservation_id",
+                                reservationId + " was replaced by " + termination.getReplacedBy()
+                                        + " first, which is not terminated"));
     }
 
     private LocalAttempt parseAttempt(ByteString attempt) {
         return LocalAttempt.parseStored(attempt, state.getDomainId());
     }
 
-    private void answerCalls(String reservationId) {
-        for (PendingCall<Termination> call : callsByReservationId.removeAll(reservationId)) {
-            call.completeAfterBarrier(new Reply.Success<>(Objects.requireNonNull(findTermination(reservationId))));
-        }
-    }
-
-    private @Nullable Termination findTermination(String reservationId) {
-        return log.find(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
-    }
-
     private Disruption.Builder createDisruption(String reason) {
+        InvalidInputException.checkRange("length of reason", reason.length(), 1, Limits.MAX_DETAIL_LENGTH);
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(reason)) {
+            throw new InvalidInputException("reason", "has an unpaired surrogate");
+        }
         return Disruption.newBuilder()
                 .setDomain(state.getDomainId())
                 .setReason(reason)
@@ -241,7 +295,17 @@ public final class TerminationHandler {
                 .setEndS(Limits.MAX_TIME_S);
     }
 
-    private static void checkReason(String reason) {
-        InvalidInputException.checkRange("length of reason", reason.length(), 1, Limits.MAX_DETAIL_LENGTH);
+    private static Page<Termination> readIncomplete(History history, ByteString cursor) {
+        Page<Termination> page = history.listPage(
+                Table.TERMINATION,
+                Termination.parser(),
+                row -> createKey(row.getReservationId()),
+                cursor,
+                Sweep.PAGE_SIZE);
+        return new Page<>(page.rows().stream().filter(row -> !row.getComplete()).toList(), page.nextCursor());
+    }
+
+    private static ByteString createKey(String reservationId) {
+        return Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId));
     }
 }

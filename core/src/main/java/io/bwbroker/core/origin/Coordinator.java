@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Route;
-import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.OriginListener;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
@@ -15,14 +14,12 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.PendingEntry;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
-import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -30,9 +27,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
@@ -42,8 +40,6 @@ public final class Coordinator implements OriginListener {
             Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
     private static final long SEQUENCES_PER_MS = 1000;
     private static final long MAX_GROUP_ARRIVAL_LEAD_MS = 1000;
-    /** Bounds the delay of an answer while a domain on the path is down. */
-    private static final long UNCERTAIN_RELEASE_TIMEOUT_MS = 1000;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -55,11 +51,18 @@ public final class Coordinator implements OriginListener {
     private final RequestResolver resolver;
     private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
+    private final Resumer resumer;
+    private final Supersessions supersessions = new Supersessions(this);
+
     /** Oldest first. */
-    private final Map<ByteString, Operation> operationsByReservation = new LinkedHashMap<>();
+    private final Set<Negotiation> negotiations = new LinkedHashSet<>();
+
+    private final Map<ByteString, Transaction.Member> membersByKey = new LinkedHashMap<>();
+    private final Map<ByteString, Release> releasesByKey = new HashMap<>();
+    private final List<Runnable> resumeListeners = new ArrayList<>();
 
     private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
-    private final ResendInterval resendInterval = new ResendInterval();
+
     private final RecentDelays recentDelays = new RecentDelays();
     private final FlowControl flowControl;
     /** When each link was last reported full. It only breaks ties between equal routes. */
@@ -68,7 +71,6 @@ public final class Coordinator implements OriginListener {
     private long attemptCount;
     private long lastCheckMs = Long.MIN_VALUE;
     private long lastGroupArrivalMs;
-    private long uncertainReleasesUntilMs = Long.MIN_VALUE;
 
     public Coordinator(
             DomainState state,
@@ -91,6 +93,7 @@ public final class Coordinator implements OriginListener {
         this.participant =
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
         this.localRoute = new Route(List.of(state.getDomainId()), List.of());
+        this.resumer = new Resumer(this, reader);
         this.relations = new Relations(state, log);
         this.resolver = new RequestResolver(state, log, environment);
         scheduler.enqueue(new RelationMigration(state, log, reader, scheduler)::start);
@@ -103,7 +106,9 @@ public final class Coordinator implements OriginListener {
     @Override
     public void onUpstreamSignal(Signal signal) {
         Operation operation = operationsByAttempt.get(signal.getAttempt());
-        if (operation != null) {
+        if (signal.getType() == Signal.Type.SUPERSEDED) {
+            supersessions.onAnswer(signal.getAttempt());
+        } else if (operation != null) {
             operation.onSignal(signal);
         }
     }
@@ -136,30 +141,53 @@ public final class Coordinator implements OriginListener {
         return scheduler.getMonotonicMs();
     }
 
+    /** Returns the transaction's member or the release that is in progress for a reservation. */
     @Nullable
     Operation findOperation(ByteString reservationKey) {
-        return operationsByReservation.get(reservationKey);
+        Operation member = findMember(reservationKey);
+        return member != null ? member : releasesByKey.get(reservationKey);
     }
 
-    /** Returns the completion of a reservation of {@code customer} that an earlier leader may have confirmed. */
+    Transaction.@Nullable Member findMember(ByteString reservationKey) {
+        return membersByKey.get(reservationKey);
+    }
+
+    /** Returns what a read of {@code reservation} must wait for, because a client may already have seen its next phase. */
     @Nullable
-    Operation findUncertainCompletion(String customer) {
-        return operationsByReservation.values().stream()
-                .filter(operation -> operation instanceof Completion completion
-                        && completion.mayBeConfirmed()
-                        && completion.getCustomer().equals(customer))
+    Operation findUncertainOperation(Reservation reservation) {
+        resumer.resumeDecided(reservation);
+        ByteString key = Relations.createKey(reservation);
+        Transaction.Member member = findMember(key);
+        Release release = releasesByKey.get(key);
+        if (member != null && (member.mayBeConfirmed() || member.awaitsReleases())) {
+            return member;
+        }
+        return release != null && release.mayBeReleased() ? release : null;
+    }
+
+    /** Returns a member of {@code customer} that an earlier leader may have confirmed, and whose commit may yet be prompt. */
+    @Nullable
+    Operation findRecentlyInherited(String customer) {
+        long minStartMs = getMonotonicMs() - Limits.DEADLINE_MS;
+        return membersByKey.values().stream()
+                .filter(member -> member.mayBeConfirmed()
+                        && member.getTransaction().getStartMs() > minStartMs
+                        && member.reservation.getCustomer().equals(customer))
                 .findFirst()
                 .orElse(null);
     }
 
-    /** Returns whether the reservation is being released or replaced, and a state that a rollback has lost may have shown it as released. */
-    boolean mayBeReleased(ByteString reservationKey) {
-        if (scheduler.getMonotonicMs() >= uncertainReleasesUntilMs) {
-            return false;
-        }
-        Reservation open = state.findOpenReservation(reservationKey);
-        return (open != null && open.getPhase() == Reservation.Phase.RELEASING)
-                || state.findUndecidedChange(reservationKey) != null;
+    Resumer getResumer() {
+        return resumer;
+    }
+
+    Supersessions getSupersessions() {
+        return supersessions;
+    }
+
+    /** {@code reservation} is decided. */
+    LocalAttempt parseAttempt(Reservation reservation) {
+        return LocalAttempt.parseStored(reservation.getAttempt(), state.getDomainId());
     }
 
     Relations getRelations() {
@@ -181,87 +209,47 @@ public final class Coordinator implements OriginListener {
 
     void recordRoundTrip(long roundTripMs) {
         long nowMs = scheduler.getMonotonicMs();
-        resendInterval.recordRoundTrip(roundTripMs, nowMs);
+        scheduler.getOutbox().recordRoundTrip(roundTripMs, nowMs);
         recentDelays.recordDelay(roundTripMs, nowMs);
     }
 
-    long getResendIntervalMs(long startMs, long nowMs) {
-        return resendInterval.getIntervalMs(nowMs - startMs, nowMs);
+    /** Records {@code members}, which are undecided, and negotiates them. {@code group} is null for a single request. */
+    Transaction startTransaction(@Nullable Group group, List<Reservation> members, RequestQueue.Permit permit) {
+        log.appendAtomically(() -> {
+            if (group != null) {
+                log.append(LogRecord.newBuilder().setGroup(group));
+            }
+            members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member)));
+        });
+        Transaction transaction = new Transaction(this, group, members);
+        transaction.negotiate(permit);
+        return transaction;
+    }
+
+    /** Returns the release of {@code releasing}, a result of {@link Release#begin}, and starts it unless it is in progress. */
+    Release startRelease(Reservation releasing) {
+        return startRelease(releasing, /* inherited= */ false);
+    }
+
+    Release startRelease(Reservation releasing, boolean inherited) {
+        ByteString key = Relations.createKey(releasing);
+        Release release = releasesByKey.get(key);
+        if (release == null) {
+            release = new Release(this, key, releasing, inherited);
+            releasesByKey.put(key, release);
+            release.start();
+        }
+        return release;
     }
 
     void startNegotiation(Negotiation negotiation) {
-        addOperation(negotiation);
+        negotiations.add(negotiation);
+        progressCheck.ensureScheduled();
         negotiation.start();
     }
 
-    /** Appends the decision for {@code setup} and hands its calls to the commit phase. */
-    void decideAttempt(Operation setup, LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
-        Reservation committing = accepted.setPhase(Reservation.Phase.COMMITTING)
-                .setAttempt(local.key())
-                .build();
-        removeOperation(setup);
-        Completion completion = new Completion(this, setup.reservationKey, committing, local, false);
-        setup.moveListenersTo(completion);
-        addOperation(completion);
-        participant.decideAttempt(local, offers, relations.createRecord(committing));
-    }
-
-    /** {@code reservation} is {@code COMMITTING} or {@code RELEASING}. */
-    Completion startCompletion(ByteString reservationKey, Reservation reservation, boolean inherited) {
-        Completion completion = new Completion(
-                this,
-                reservationKey,
-                reservation,
-                LocalAttempt.parseStored(reservation.getAttempt(), state.getDomainId()),
-                inherited);
-        addOperation(completion);
-        completion.send();
-        return completion;
-    }
-
-    /** Negotiates an inherited request that has no attempt, with a new deadline, for the calls of {@code predecessor}. */
-    void restartSetup(ByteString key, Reservation reservation, @Nullable Operation predecessor) {
-        RouteSearch search;
-        try {
-            search = resolver.createRouteSearch(reservation);
-        } catch (InvalidInputException e) {
-            // The directory has changed since the request was accepted.
-            Reservation refused = createRefused(
-                    reservation,
-                    Refusal.newBuilder().setReason(Refusal.Reason.NO_ROUTE).setDetail(String.valueOf(e.getMessage())));
-            PendingEntry entry = appendRefusal(refused, true);
-            if (predecessor != null) {
-                entry.runWhenDurable(() -> predecessor.notifyListeners(refused));
-            }
-            return;
-        }
-        // The other domains compare the arrival time with their clocks, and a recovery has no deadline.
-        long timeMs = environment.getDomainTimeMs();
-        boolean recent = Math.abs(timeMs - reservation.getArrivalMs()) <= ClockGuard.MAX_SIGNAL_DELAY_S * 1000;
-        Reservation restarted = recent
-                ? reservation
-                : reservation.toBuilder().setArrivalMs(timeMs).build();
-        if (!recent) {
-            log.append(LogRecord.newBuilder().setReservation(restarted));
-        }
-        Setup setup = new Setup(this, key, restarted, search, flowControl.admitRecordedSetups(restarted, 1));
-        if (predecessor != null) {
-            predecessor.moveListenersTo(setup);
-        }
-        startNegotiation(setup);
-    }
-
-    /** Returns {@code reservation} as refused by the origin itself. */
-    Reservation createRefused(Reservation reservation, Refusal.Builder refusal) {
-        return reservation.toBuilder()
-                .setPhase(Reservation.Phase.REFUSED)
-                .addHops(Hop.newBuilder().setDomain(state.getDomainId()))
-                .setRefusal(refusal.setDomain(state.getDomainId()))
-                .build();
-    }
-
     /** {@code byOrigin} adds the origin's own decision record. */
-    PendingEntry appendRefusal(Reservation refused, boolean byOrigin) {
+    void appendRefusal(Reservation refused, boolean byOrigin) {
         flowControl.countRefusal(refused.getCustomer());
         LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
         if (byOrigin) {
@@ -273,16 +261,23 @@ public final class Coordinator implements OriginListener {
                             .createDecision(reservationId, attemptId, refused.getRefusal())));
             environment.logEvent("refused", reservationId, refused.getRefusal().getDetail());
         }
-        return log.append(record);
+        log.append(record);
     }
 
-    void removeOperation(Operation operation) {
-        operationsByReservation.remove(operation.reservationKey);
+    void removeNegotiation(Negotiation negotiation) {
+        negotiations.remove(negotiation);
     }
 
-    /** Returns the key of an operation that is no reservation's. No reservation key starts with a digit. */
-    ByteString createTemporaryKey() {
-        return ByteString.copyFromUtf8(Long.toString(takeSequence()));
+    void addMember(Transaction.Member member) {
+        membersByKey.put(member.key, member);
+    }
+
+    void removeMember(Transaction.Member member) {
+        membersByKey.remove(member.key);
+    }
+
+    void removeRelease(ByteString reservationKey) {
+        releasesByKey.remove(reservationKey);
     }
 
     /** Returns a time that no other group has, because two racing groups must differ in age. */
@@ -325,104 +320,35 @@ public final class Coordinator implements OriginListener {
         return true;
     }
 
-    void addOperation(Operation operation) {
-        operation.addedMs = scheduler.getMonotonicMs();
-        operationsByReservation.put(operation.reservationKey, operation);
-        progressCheck.ensureScheduled();
-    }
-
     /** Resumes what earlier leaders left open and what a recovery has added. Undecided requests wait unless {@code admitting}. */
     public void resumeOpenReservations(boolean admitting) {
-        Map<ByteString, LocalAttempt> attemptsByReservation = new HashMap<>();
-        for (LocalAttempt local : participant.listOwnAttempts()) {
-            attemptsByReservation.put(
-                    StoreKeys.createReservationKey(
-                            local.attempt().getCustomer(), local.attempt().getRequestId()),
-                    local);
-        }
-        for (Reservation reservation : List.copyOf(state.getOpenReservations())) {
-            ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
-            if (findOperation(key) != null
-                    || state.findOpenReservation(key) == null
-                    || (!admitting && reservation.getPhase() == Reservation.Phase.UNDECIDED)) {
-                continue;
-            }
-            if (reservation.getPhase() == Reservation.Phase.RELEASING
-                    || reservation.getRequest().hasReplaces()) {
-                uncertainReleasesUntilMs = scheduler.getMonotonicMs() + UNCERTAIN_RELEASE_TIMEOUT_MS;
-            }
-            LocalAttempt inherited = attemptsByReservation.get(key);
-            if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
-                if (!awaitsReplacement(reservation)) {
-                    finishIfCredited(startCompletion(key, reservation, true), reservation);
-                }
-            } else if (!reservation.getGroupId().isEmpty()) {
-                restartGroup(reservation, attemptsByReservation);
-            } else if (inherited == null) {
-                restartSetup(key, reservation, null);
-            } else {
-                Recovery recovery = new Recovery(this, key, reservation, inherited);
-                addOperation(recovery);
-                recovery.send();
-            }
-        }
+        resumer.resumeAll(admitting);
+        resumeListeners.forEach(Runnable::run);
     }
 
-    /** The credit follows {@code RELEASED}, so a state that has lost only the record after it need not show a release as open. */
-    private void finishIfCredited(Completion completion, Reservation reservation) {
-        if (reservation.getPhase() == Reservation.Phase.RELEASING
-                && !Objects.requireNonNull(log.findSegment(reservation.getAttempt()))
-                        .getCreditPending()) {
-            completion.onSignal(
-                    Signal.newBuilder().setType(Signal.Type.RELEASED).build());
-        }
-    }
-
-    /** The completion of the replacement starts the release. */
-    private boolean awaitsReplacement(Reservation reservation) {
-        Reservation replacement = state.findOpenReservation(
-                StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getReplacedBy()));
-        return replacement != null && replacement.getPhase() == Reservation.Phase.COMMITTING;
-    }
-
-    /** No leader sends {@code COMMIT} for a group before its decision is committed, so the inherited attempts can be aborted. */
-    private void restartGroup(Reservation member, Map<ByteString, LocalAttempt> attemptsByReservation) {
-        Group group = Objects.requireNonNull(
-                log.findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
-        List<Reservation> members = new ArrayList<>();
-        for (String requestId : group.getRequestIdsList()) {
-            ByteString key = StoreKeys.createReservationKey(member.getCustomer(), requestId);
-            LocalAttempt inherited = attemptsByReservation.get(key);
-            if (inherited != null) {
-                participant.sendFromOrigin(inherited, Signal.Type.ABORT);
-            }
-            // A restore may have recovered some members and not others.
-            Reservation open = state.findOpenReservation(key);
-            if (open != null && open.getPhase() == Reservation.Phase.UNDECIDED) {
-                members.add(open);
-            }
-        }
-        new GroupSetup(this, members, flowControl.admitRecordedSetups(member, members.size())).start();
+    /** {@code listener} runs with each {@link #resumeOpenReservations}, to resume other work from the replicated state. */
+    public void addResumeListener(Runnable listener) {
+        resumeListeners.add(listener);
     }
 
     private boolean checkProgress() {
         long nowMs = scheduler.getMonotonicMs();
-        // No timeout is shorter than the resend interval, so the many operations that finish in time are never visited.
-        List<Operation> overdue = operationsByReservation.values().stream()
-                .takeWhile(operation -> nowMs - operation.addedMs >= ResendInterval.MIN_MS)
+        // The many negotiations that finish in time are never visited.
+        List<Negotiation> overdue = negotiations.stream()
+                .takeWhile(negotiation -> nowMs - negotiation.getStartMs() >= Outbox.MIN_INTERVAL_MS)
                 .toList();
         if (!overdue.isEmpty()) {
             // After a pause of this thread, the answers may be waiting in the sockets.
-            long intervalMs = nowMs - Math.max(lastCheckMs, overdue.getFirst().addedMs);
-            recentDelays.recordDelay(intervalMs < ResendInterval.MIN_MS ? 0 : intervalMs, nowMs);
+            long intervalMs = nowMs - Math.max(lastCheckMs, overdue.getFirst().getStartMs());
+            recentDelays.recordDelay(intervalMs < Outbox.MIN_INTERVAL_MS ? 0 : intervalMs, nowMs);
         }
         lastCheckMs = nowMs;
-        for (Operation operation : overdue) {
+        for (Negotiation negotiation : overdue) {
             // The refusal of one member ends its whole group.
-            if (findOperation(operation.reservationKey) == operation) {
-                operation.checkProgress(nowMs);
+            if (negotiations.contains(negotiation)) {
+                negotiation.checkProgress(nowMs);
             }
         }
-        return !operationsByReservation.isEmpty();
+        return !negotiations.isEmpty();
     }
 }

@@ -11,9 +11,9 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.OpenReservations;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class CustomerHandler {
     /** Stands for the request ID of a quote, which has none. */
     private static final String QUOTE_REQUEST_ID = "quote";
-
-    private static final long RELEASE_POLL_INTERVAL_MS = 20;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -51,9 +49,7 @@ public final class CustomerHandler {
         ReservationRequest normalized = RequestSyntax.normalizeBooking(request);
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         call.onTimeout(() -> call.runHandler(() -> answerPendingSetup(key, normalized, call)));
-        if (RequestSyntax.findReferencedId(normalized) == null
-                && reader.isResident(key)
-                && !coordinator.mayBeReleased(key)) {
+        if (RequestSyntax.findReferencedId(normalized) == null && reader.isResident(key)) {
             // The hottest call, so it allocates no continuations.
             startOrJoin(key, customer, requestId, normalized, call);
         } else {
@@ -73,7 +69,7 @@ public final class CustomerHandler {
             PendingCall<Reservation> call) {
         Reservation existing = log.findReservation(key);
         if (existing == null) {
-            startSetup(key, resolver.resolve(customer, requestId, request), call);
+            startSetup(resolver.resolve(customer, requestId, request), call);
         } else {
             RequestSyntax.checkRepetition(existing, request);
             awaitOutcome(key, call);
@@ -114,7 +110,7 @@ public final class CustomerHandler {
                     call,
                     () -> call.completeAfterBarrier(new Reply.Success<>(
                             reservation.getPhase() == Reservation.Phase.CONFIRMED
-                                    ? Completion.beginRelease(log, reservation, environment.getDomainTimeMs() / 1000)
+                                    ? Release.begin(log, reservation, environment.getDomainTimeMs() / 1000)
                                             .build()
                                     : reservation)));
         });
@@ -142,16 +138,19 @@ public final class CustomerHandler {
         });
     }
 
+    /** The listing marks what is still committing as uncertain, so it waits only for what a reachable path is about to settle. */
     public void awaitReservationListing(String customer, PendingCall<Long> call) {
-        Operation uncertain = coordinator.findUncertainCompletion(customer);
-        if (uncertain == null) {
-            call.completeAfterBarrier(new Reply.Success<>(environment.getDomainTimeMs()));
+        Runnable answer = () -> call.completeAfterBarrier(new Reply.Success<>(environment.getDomainTimeMs()));
+        call.onTimeout(answer);
+        Operation inherited = coordinator.findRecentlyInherited(customer);
+        if (inherited == null) {
+            coordinator.getResumer().getSweep().runWhenIdle(answer);
         } else {
-            uncertain.addListener(call, confirmed -> awaitReservationListing(customer, call));
+            inherited.addListener(call, _ -> awaitReservationListing(customer, call));
         }
     }
 
-    private void startSetup(ByteString key, Reservation reservation, PendingCall<Reservation> call) {
+    private void startSetup(Reservation reservation, PendingCall<Reservation> call) {
         String customer = reservation.getCustomer();
         String requestId = reservation.getRequestId();
         ReservationRequest request = reservation.getRequest();
@@ -159,13 +158,15 @@ public final class CustomerHandler {
         if (awaitOtherChange(reservation, call, retry)) {
             return;
         }
-        RouteSearch search = resolver.createRouteSearch(reservation);
+        // A request with an invalid path is rejected, and not recorded.
+        resolver.createRouteSearch(reservation);
         RequestQueue.Permit permit = coordinator.getFlowControl().admitSetups(call, reservation, 1, retry);
         if (permit != null) {
-            Setup setup = new Setup(coordinator, key, reservation, search, permit);
-            log.append(LogRecord.newBuilder().setReservation(reservation));
-            setup.addCall(call);
-            coordinator.startNegotiation(setup);
+            coordinator
+                    .startTransaction(null, List.of(reservation), permit)
+                    .getMembers()
+                    .getFirst()
+                    .addCall(call);
         }
     }
 
@@ -182,7 +183,7 @@ public final class CustomerHandler {
     }
 
     private @Nullable Operation findOperation(@Nullable ByteString key) {
-        return key == null ? null : coordinator.findOperation(key);
+        return key == null ? null : coordinator.findMember(key);
     }
 
     /** A retry joins the running operation only after a barrier, so that a deposed leader answers none. */
@@ -190,20 +191,22 @@ public final class CustomerHandler {
         // A client that times out may have queued the same request many times.
         call.releasePermit();
         Reservation reservation = getExisting(key);
+        coordinator.getResumer().resumeDecided(reservation);
         log.getOpenEntry().runWhenDurable(() -> {
-            if (!isPending(reservation)) {
-                call.succeed(reservation);
-            } else if (isPending(getExisting(key))) {
-                Objects.requireNonNull(coordinator.findOperation(key)).addCall(call);
-            } else {
+            Operation member = coordinator.findMember(key);
+            if (member != null) {
+                member.addListener(call, _ -> awaitOutcome(key, call));
+            } else if (isPending(reservation)) {
                 awaitOutcome(key, call);
+            } else {
+                call.succeed(reservation);
             }
         });
     }
 
     /** Another call may have taken the request ID while this one was waiting. */
     private void answerPendingSetup(ByteString key, ReservationRequest request, PendingCall<Reservation> call) {
-        Reservation reservation = state.findOpenReservation(key);
+        Reservation reservation = coordinator.findMember(key) == null ? null : getExisting(key);
         if (reservation != null) {
             RequestSyntax.checkRepetition(reservation, request);
             answerPending(key, call);
@@ -212,8 +215,8 @@ public final class CustomerHandler {
 
     /** Rule 7: the request is committed before the client sees it as pending. */
     private void answerPending(ByteString key, PendingCall<Reservation> call) {
-        Reservation reservation = state.findOpenReservation(key);
-        if (reservation != null && findUncertainCompletion(key) == null) {
+        Reservation reservation = getExisting(key);
+        if (coordinator.findUncertainOperation(reservation) == null) {
             call.completeAfterBarrier(new Reply.Success<>(reservation));
         }
     }
@@ -226,23 +229,26 @@ public final class CustomerHandler {
             return;
         }
         if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
-            coordinator.startCompletion(
-                    key,
-                    Completion.beginRelease(log, reservation, environment.getDomainTimeMs() / 1000)
-                            .build(),
-                    false);
+            coordinator.startRelease(Release.begin(log, reservation, environment.getDomainTimeMs() / 1000)
+                    .build());
         }
         awaitRelease(key, call);
     }
 
     private void awaitRelease(ByteString key, PendingCall<Reservation> call) {
-        Operation operation = coordinator.findOperation(key);
-        if (operation == null) {
-            call.completeAfterBarrier(new Reply.Success<>(getExisting(key)));
-        } else {
-            call.onTimeout(() -> answerPending(key, call));
-            operation.addCall(call);
+        Reservation reservation = getExisting(key);
+        if (reservation.getPhase() == Reservation.Phase.RELEASED) {
+            call.completeAfterBarrier(new Reply.Success<>(reservation));
+            return;
         }
+        call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
+        coordinator.startRelease(reservation).addListener(call, result -> {
+            if (result.getPhase() == Reservation.Phase.RELEASED) {
+                call.succeed(result);
+            } else {
+                awaitRelease(key, call);
+            }
+        });
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */
@@ -252,7 +258,7 @@ public final class CustomerHandler {
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         load(key, call, () -> {
             Reservation reservation = log.findReservation(key);
-            Operation uncertain = findUncertainCompletion(key);
+            Operation uncertain = reservation == null ? null : coordinator.findUncertainOperation(reservation);
             if (reservation == null) {
                 throw new InvalidInputException(
                         Reply.Kind.NOT_FOUND, "request_id", "this origin has no reservation " + requestId);
@@ -262,14 +268,6 @@ public final class CustomerHandler {
                 handler.accept(reservation);
             }
         });
-    }
-
-    /** Rule 6: a new leader cannot tell whether its predecessor has answered "confirmed". */
-    @Nullable
-    Operation findUncertainCompletion(ByteString key) {
-        return coordinator.findOperation(key) instanceof Completion completion && completion.mayBeConfirmed()
-                ? completion
-                : null;
     }
 
     private void loadReferenced(
@@ -282,13 +280,9 @@ public final class CustomerHandler {
         }
     }
 
-    /** Runs {@code handler} once reading {@code key} does not block, and cannot show a finished release as open. */
+    /** Runs {@code handler} once reading {@code key} does not block. */
     void load(ByteString key, PendingCall<?> call, Runnable handler) {
-        if (coordinator.mayBeReleased(key)) {
-            coordinator.getScheduler().schedule(RELEASE_POLL_INTERVAL_MS, () -> load(key, call, handler));
-        } else {
-            reader.runWhenResident(key, () -> call.runHandler(handler));
-        }
+        reader.runWhenResident(key, () -> call.runHandler(handler));
     }
 
     private Reservation getExisting(ByteString key) {

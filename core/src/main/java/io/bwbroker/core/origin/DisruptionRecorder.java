@@ -17,6 +17,7 @@ import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Records at the origin what a domain of the path reports about a reservation: an outage, its withdrawal, or a termination. */
 public final class DisruptionRecorder {
@@ -52,32 +53,33 @@ public final class DisruptionRecorder {
         this.rerouter = new Rerouter(state, log, reader, scheduler, clockGuard, environment, coordinator, operating);
     }
 
-    /** {@code onRecorded} runs once nothing remains to be done about the notice. If it does not, the notice must be repeated. */
-    public void recordDisruption(LocalAttempt local, Disruption disruption, Runnable onRecorded) {
+    /**
+     * {@code onRecorded} runs once nothing remains to be done about the notice. If it does not, the notice must be repeated. It receives
+     * {@code Signal.replaced_by}.
+     */
+    public void recordDisruption(LocalAttempt local, Disruption disruption, Consumer<String> onRecorded) {
         ByteString key = StoreKeys.createReservationKey(
                 local.attempt().getCustomer(), local.attempt().getRequestId());
-        Runnable answer = () -> log.getOpenEntry().runWhenDurable(onRecorded);
+        Consumer<String> answer =
+                replacementId -> log.getOpenEntry().runWhenDurable(() -> onRecorded.accept(replacementId));
         reader.runWhenResident(key, () -> {
             Reservation reservation = log.findReservation(key);
-            // A suspended origin may still recover the reservation.
-            if (reservation == null
-                    ? !operating.getAsBoolean()
-                    : reservation.getPhase() == Reservation.Phase.UNDECIDED) {
-                return;
-            }
-            if (reservation == null
-                    || reservation.getPhase() == Reservation.Phase.RELEASED
-                    || !reservation.getAttempt().equals(local.key())) {
-                answer.run();
-            } else if (Disruptions.isTermination(disruption)) {
-                terminateReservation(key, reservation, disruption, answer);
-                if (Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain())) {
-                    coordinator.getParticipant().presumeReleased(local);
+            if (reservation == null) {
+                // A suspended origin may still recover the reservation.
+                if (operating.getAsBoolean()) {
+                    answer.accept("");
                 }
-            } else if (reservation.getPhase() != Reservation.Phase.COMMITTING
+            } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
+                    && !reservation.getAttempt().equals(local.key())) {
+                answer.accept("");
+            } else if (Disruptions.isTermination(disruption)) {
+                new TerminationRecorder(coordinator)
+                        .recordTermination(local, reservation, boundStart(disruption), answer);
+            } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
+                    && reservation.getPhase() != Reservation.Phase.COMMITTING
                     && !shortensOutageOfReroute(key, reservation, disruption)) {
                 recordOutage(key, reservation, disruption);
-                answer.run();
+                answer.accept("");
             }
         });
     }
@@ -94,33 +96,6 @@ public final class DisruptionRecorder {
 
     private static boolean isSameOutage(Disruption a, Disruption b) {
         return a.getDomain().equals(b.getDomain()) && a.getSerial() == b.getSerial();
-    }
-
-    private void terminateReservation(ByteString key, Reservation reservation, Disruption disruption, Runnable answer) {
-        boolean abandoned = reservation.getPhase() == Reservation.Phase.COMMITTING
-                && !disruption.getWrittenOffDomain().isEmpty();
-        if (!abandoned
-                && (reservation.getPhase() != Reservation.Phase.CONFIRMED || state.findUndecidedChange(key) != null)) {
-            return;
-        }
-        long nowS = environment.getDomainTimeMs() / 1000;
-        Reservation terminated = reservation.toBuilder()
-                .setNeverConfirmed(abandoned)
-                .addDisruptions(
-                        abandoned
-                                ? disruption.toBuilder()
-                                        .setStartS(Math.min(nowS, reservation.getStartS()))
-                                        .build()
-                                : boundStart(disruption))
-                .build();
-        coordinator
-                .startCompletion(
-                        key, Completion.beginRelease(log, terminated, nowS).build(), false)
-                .addContinuation(answer);
-        if (abandoned && reservation.getRequest().hasReplaces()) {
-            // The release of the replaced reservation has waited for this commit.
-            coordinator.resumeOpenReservations(false);
-        }
     }
 
     private void recordOutage(ByteString key, Reservation reservation, Disruption outage) {

@@ -13,7 +13,6 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
-import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
@@ -77,7 +76,7 @@ public record GroupHandler(
                             "group_id",
                             "this origin has lost members of " + groupId + "; repeat its request");
                 }
-                answerAfter(group, customers::findUncertainCompletion, call);
+                answerAfter(group, coordinator::findUncertainOperation, call);
             });
         });
     }
@@ -146,11 +145,7 @@ public record GroupHandler(
                 .getFlowControl()
                 .admitSetups(call, members.getFirst(), members.size(), () -> loadAndStart(group, requests, call));
         if (permit != null) {
-            log.appendAtomically(() -> {
-                log.append(LogRecord.newBuilder().setGroup(group));
-                members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member)));
-            });
-            new GroupSetup(coordinator, members, permit).start();
+            coordinator.startTransaction(group, members, permit);
             answerAfter(group, this::findPendingOperation, call);
         }
     }
@@ -195,9 +190,9 @@ public record GroupHandler(
 
     /** Answers once {@code findOperation} returns null for every member. */
     private void answerAfter(
-            Group group, Function<ByteString, @Nullable Operation> findOperation, PendingCall<GroupStatus> call) {
-        for (ByteString key : listMemberKeys(group).reversed()) {
-            Operation operation = findOperation.apply(key);
+            Group group, Function<Reservation, @Nullable Operation> findOperation, PendingCall<GroupStatus> call) {
+        for (Reservation member : listMembers(group).reversed()) {
+            Operation operation = findOperation.apply(member);
             if (operation != null) {
                 operation.addListener(call, _ -> answerAfter(group, findOperation, call));
                 return;
@@ -211,13 +206,13 @@ public record GroupHandler(
 
     private void answerPending(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
         if (isRepetition(group, requests)) {
-            answerAfter(group, customers::findUncertainCompletion, call);
+            answerAfter(group, coordinator::findUncertainOperation, call);
         }
     }
 
-    private @Nullable Operation findPendingOperation(ByteString key) {
-        Reservation open = state.findOpenReservation(key);
-        return open == null || open.getPhase() == Reservation.Phase.RELEASING ? null : coordinator.findOperation(key);
+    private @Nullable Operation findPendingOperation(Reservation member) {
+        coordinator.getResumer().resumeDecided(member);
+        return coordinator.findMember(Relations.createKey(member));
     }
 
     private List<Reservation> listMembers(Group group) {

@@ -28,7 +28,7 @@ final class GroupLenders {
     /** A domain's result differs from the origin's while it has holds of aborted attempts, so a few more lenders are named. */
     private static final int MAX_SPARE_COUNT = 16;
     /** The length prefix of {@code AttemptContext.siblings} grows with the lenders. */
-    private static final int LENGTH_PREFIX_BYTES = 2;
+    static final int LENGTH_PREFIX_BYTES = 2;
 
     /** {@code load} has all links of the path. {@code lentLoads} is what the held members have borrowed of it. */
     private record Replaced(String successorId, Segment segment, Allocation load, List<Allocation> lentLoads) {}
@@ -98,6 +98,10 @@ final class GroupLenders {
                         replaced -> replaced.lentLoads.addAll(borrower.borrowLoads(replaced.load, replaced.lentLoads)));
     }
 
+    boolean isEmpty() {
+        return replacedByAttempt.isEmpty();
+    }
+
     void clearHolds() {
         replacedByAttempt.values().forEach(replaced -> replaced.lentLoads.clear());
     }
@@ -109,7 +113,7 @@ final class GroupLenders {
                         && startS < replaced.load.getEndS());
     }
 
-    private static Allocation createLoad(Attempt attempt) {
+    static Allocation createLoad(Attempt attempt) {
         return Allocation.newBuilder()
                 .addLinks(attempt.getSource())
                 .addAllLinks(attempt.getLinksList())

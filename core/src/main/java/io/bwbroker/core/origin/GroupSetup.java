@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -9,42 +10,40 @@ import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
-import io.bwbroker.proto.Group;
-import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Siblings;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds every member of a group, and then decides all of them in one log entry. The members are held in parallel. Those that meet
- * other holds are then held one at a time, with a list of their siblings, so that a domain can tell the group's own load from a
- * race. So are those that need the room of a reservation that a sibling replaces. In a race the younger group gives up all of its holds and starts again. See journal/groups.md.
+ * The first phase of a transaction with a group: it holds every member. The members are held in parallel. Those that meet other
+ * holds, or need the capacity of a reservation that a sibling replaces, are then held one at a time with a list of their siblings, so
+ * that a domain can tell the group's own load from a race.
+ *
+ * <p>In a race only the oldest group holds. A younger one gives up its holds and repeats a dry run, which probes its members with the
+ * load of those before them. That refuses any number of groups at once when they no longer fit. See journal/groups.md.
  */
 final class GroupSetup {
-    private static final long MIN_BACKOFF_MS = 10;
-    private static final long MAX_BACKOFF_WINDOW_MS = 600;
-    /** How often a member that found no room beside its siblings is moved ahead of them. */
+    /** How often a member that found no capacity beside its siblings is moved ahead of them. */
     private static final int MAX_REORDER_COUNT = 3;
 
-    private record Vote(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {}
-
-    /** Collects the calls that wait for one member. */
-    private final class Member extends Operation {
-        final Reservation reservation;
+    /** The progress of one member in the present round. */
+    private static final class Slot {
+        final Transaction.Member member;
 
         @Nullable
-        Member primary;
+        Slot primary;
 
         boolean hasBackup;
         boolean sequential;
@@ -52,53 +51,39 @@ final class GroupSetup {
         @Nullable
         MemberSetup setup;
 
+        /** The attempt that is held or, during a dry run, probed. */
         @Nullable
-        Vote vote;
+        LocalAttempt local;
 
-        Member(Reservation reservation) {
-            super(Relations.createKey(reservation));
-            this.reservation = reservation;
+        /** Whether a hold could take the route of the dry run. */
+        boolean planned;
+
+        Slot(Transaction.Member member) {
+            this.member = member;
         }
 
         boolean isReady() {
-            return setup == null && vote == null && (primary == null || primary.vote != null);
-        }
-
-        @Override
-        void onSignal(Signal signal) {}
-
-        @Override
-        void checkProgress(long nowMs) {
-            // A member that is being negotiated knows the cause, and refuses by itself.
-            if (vote == null
-                    && deadline.hasPassed(nowMs)
-                    && members.stream().allMatch(member -> member.setup == null)) {
-                refuseByOrigin(
-                        this,
-                        Refusal.Reason.TIMEOUT,
-                        "the group was not held within " + deadline.getAgeMs(nowMs) + " ms");
-            }
+            return setup == null && local == null && (primary == null || primary.local != null);
         }
     }
 
     private final class MemberSetup extends Setup {
-        private final Member member;
+        private final Slot slot;
         private final AttemptContext attemptContext;
         private boolean siblingsCanMove;
         /** Set if the refusal of a quote has excluded a route that lenders might make room on. */
         private boolean lendersCanHelp;
 
-        MemberSetup(Member member, RouteSearch search) {
+        MemberSetup(Slot slot, RouteSearch search) {
             super(
                     GroupSetup.this.coordinator,
-                    GroupSetup.this.coordinator.createTemporaryKey(),
-                    member.reservation,
+                    slot.member.reservation,
                     search,
                     GroupSetup.this.permit,
                     GroupSetup.this.deadline);
-            this.member = member;
+            this.slot = slot;
             AttemptContext.Builder context = AttemptContext.newBuilder().setOriginReceipt(ByteString.EMPTY);
-            this.attemptContext = (member.sequential ? context.setSiblings(listSiblings()) : context).build();
+            this.attemptContext = (slot.sequential ? context.setSiblings(listSiblings()) : context).build();
         }
 
         @Override
@@ -108,14 +93,23 @@ final class GroupSetup {
 
         @Override
         LocalAttempt addLenders(LocalAttempt local) {
-            return member.sequential ? lenders.addLenders(local) : local;
+            if (!slot.sequential) {
+                return local;
+            }
+            // A replacement adds less than its own load, so a dry run with lenders errs toward holding.
+            return dryRun && lenders.isEmpty() ? addPlannedLoads(local) : lenders.addLenders(local);
+        }
+
+        @Override
+        boolean isDryRun() {
+            return dryRun && slot.sequential;
         }
 
         @Override
         void observeRefusal(Refusal refusal) {
             lendersCanHelp |= needsLenders(refusal);
             siblingsCanMove |= refusal.getRule().equals(Limits.GROUP_RULE)
-                    && members.stream().anyMatch(sibling -> canAvoidLink(sibling, refusal.getLink()));
+                    && slots.stream().anyMatch(sibling -> canAvoidLink(sibling, refusal.getLink()));
         }
 
         @Override
@@ -123,26 +117,43 @@ final class GroupSetup {
             boolean contended = signal.getType() == Signal.Type.QUEUED
                     || signal.getType() == Signal.Type.BUSY
                     || (signal.getType() == Signal.Type.OVERLOADED && !signal.getMayWait());
-            boolean holdsNothing = attemptContext.getSiblings().getSequencesCount() == 0;
-            if (!(contended || needsLenders(signal.getRefusal()))
-                    || (member.sequential && (holdsNothing || mayWait(signal)))) {
+            if (isDryRun()
+                    || !(contended || needsLenders(signal.getRefusal()))
+                    || (slot.sequential && mayWait(signal))) {
                 super.onAttemptSignal(signal);
-            } else if (member.sequential) {
-                restartAfterBackoff(member);
+            } else if (slot.sequential) {
+                giveWay();
             } else {
+                dryRun |= contended;
                 retrySequentially();
             }
         }
 
         @Override
-        void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
-            coordinator.unregisterAttempt(local);
-            coordinator.removeOperation(this);
-            member.setup = null;
-            member.vote = new Vote(local, offers, accepted);
-            lenders.recordHold(local);
+        void finishHeld(Transaction.Vote vote) {
+            slot.setup = null;
+            slot.local = vote.local();
+            slot.member.vote = vote;
+            lenders.recordHold(vote.local());
             countVote();
             advance();
+        }
+
+        @Override
+        void finishDryRun(LocalAttempt local, Signal answer) {
+            boolean clear = answer.getType() == Signal.Type.CLEAR;
+            blocked |= !clear && !answer.getMayWait();
+            slot.local = local;
+            slot.planned = clear
+                    ? Offers.isWithinPriceLimit(reservation, answer.getOffersList())
+                    : !Requests.getEffective(reservation).hasMaxPriceMicros();
+            if (blocked && slots.stream().noneMatch(Slot::isReady)) {
+                giveWay();
+            } else {
+                cancel();
+                slot.setup = null;
+                advance();
+            }
         }
 
         @Override
@@ -152,65 +163,85 @@ final class GroupSetup {
             } else if (siblingsCanMove
                     && refused.getRefusal().getReason() == Refusal.Reason.CAPACITY
                     && reorderCount++ < MAX_REORDER_COUNT) {
-                moveToFront(member);
-                restartAfterBackoff(member);
+                moveToFront(slot);
+                restartAfter(0);
             } else {
-                refuseGroup(member, refused, byOrigin);
+                transaction.refuse(slot.member, refused, byOrigin);
             }
         }
 
         /** The wait is bounded, because the siblings keep their holds meanwhile. */
         private boolean mayWait(Signal signal) {
-            return signal.getMayWait() && coordinator.getMonotonicMs() - lastVoteMs < Limits.DEADLINE_MS;
+            return signal.getMayWait()
+                    && (voteCount == 0 || coordinator.getMonotonicMs() - lastVoteMs < Limits.DEADLINE_MS);
         }
 
         private boolean needsLenders(Refusal refusal) {
-            return !member.sequential
+            return !slot.sequential
                     && refusal.getReason() == Refusal.Reason.CAPACITY
-                    && lenders.hasLenderOnLink(member.reservation, refusal.getLink());
+                    && lenders.hasLenderOnLink(reservation, refusal.getLink());
         }
 
         private void retrySequentially() {
             cancel();
-            member.setup = null;
-            member.sequential = true;
+            slot.setup = null;
+            slot.sequential = true;
             advance();
+        }
+
+        private void giveWay() {
+            long nowMs = coordinator.getMonotonicMs();
+            if (hasExpired(nowMs)) {
+                checkProgress(nowMs);
+            } else {
+                restartAfter(getProbeIntervalMs(nowMs));
+            }
         }
     }
 
     private final Coordinator coordinator;
-
+    private final Transaction transaction;
     private final RequestQueue.Permit permit;
     /** In the order in which they are held. */
-    private final List<Member> members = new ArrayList<>();
+    private final List<Slot> slots = new ArrayList<>();
 
     private final GroupLenders lenders;
     /** Shared by the members, so the progress of one counts for all. */
     private final Deadline deadline;
+
+    /** Whether the sequential members are being probed. */
+    private boolean dryRun;
+    /** Whether the dry run has found an older request in the way. */
+    private boolean blocked;
+
     /** The most members that one round has held. Holding fewer again is no progress. */
     private int maxVoteCount;
 
     private int voteCount;
     private long lastVoteMs;
-    private long roundStartMs;
     private int roundCount;
     private int reorderCount;
 
-    /** {@code reservations} are undecided and have no hold. A backup follows its primary, if that is among them. */
-    GroupSetup(Coordinator coordinator, List<Reservation> reservations, RequestQueue.Permit permit) {
+    /** A backup follows its primary, if that is among the members. */
+    GroupSetup(Coordinator coordinator, Transaction transaction, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
+        this.transaction = transaction;
         this.permit = permit;
-        this.lenders = new GroupLenders(coordinator, reservations);
-
         this.deadline = new Deadline(coordinator);
         long arrivalMs = coordinator.takeGroupArrivalMs();
-        reservations.forEach(reservation -> members.add(
-                new Member(reservation.toBuilder().setArrivalMs(arrivalMs).build())));
-        for (Member member : members) {
-            int primaryIndex = findPrimaryIndex(coordinator.getRelations(), member.reservation, reservations);
+        for (Transaction.Member member : transaction.getMembers()) {
+            member.reservation =
+                    member.reservation.toBuilder().setArrivalMs(arrivalMs).build();
+            slots.add(new Slot(member));
+        }
+        List<Reservation> reservations =
+                slots.stream().map(slot -> slot.member.reservation).toList();
+        this.lenders = new GroupLenders(coordinator, reservations);
+        for (Slot slot : slots) {
+            int primaryIndex = findPrimaryIndex(coordinator.getRelations(), slot.member.reservation, reservations);
             if (primaryIndex >= 0) {
-                member.primary = members.get(primaryIndex);
-                member.primary.hasBackup = true;
+                slot.primary = slots.get(primaryIndex);
+                slot.primary.hasBackup = true;
             }
         }
     }
@@ -233,28 +264,61 @@ final class GroupSetup {
                         || member.getRequest().getReplaces().equals(primaryId));
     }
 
-    void start() {
-        members.forEach(coordinator::addOperation);
-        startRound();
-    }
-
-    private void startRound() {
-        roundStartMs = coordinator.getMonotonicMs();
-        advance();
-    }
-
-    private void advance() {
+    /** Starts the members that can start, or has the transaction decided if all are held. */
+    void advance() {
         int round = roundCount;
-        for (Member member : members.stream()
-                .filter(member -> member.isReady() && !member.sequential)
+        for (Slot slot : slots.stream()
+                .filter(slot -> slot.isReady() && !slot.sequential)
                 .toList()) {
             if (round == roundCount) {
-                startMember(member);
+                startMember(slot);
             }
         }
-        if (round == roundCount && members.stream().allMatch(member -> member.setup == null)) {
-            members.stream().filter(Member::isReady).findFirst().ifPresentOrElse(this::startMember, this::decideGroup);
+        if (round != roundCount || slots.stream().anyMatch(slot -> slot.setup != null)) {
+            return;
         }
+        if (dryRun && slots.stream().noneMatch(Slot::isReady)) {
+            dryRun = false;
+            clearPlan();
+        }
+        slots.stream().filter(Slot::isReady).findFirst().ifPresentOrElse(this::startMember, transaction::decide);
+    }
+
+    /** Also cancels a pending restart. */
+    void abortHolds() {
+        roundCount++;
+        voteCount = 0;
+        lenders.clearHolds();
+        for (Slot slot : slots) {
+            if (slot.setup != null) {
+                slot.setup.cancel();
+            } else if (slot.member.vote != null) {
+                coordinator.getParticipant().sendFromOrigin(slot.member.vote.local(), Signal.Type.ABORT);
+            }
+            slot.setup = null;
+            slot.member.vote = null;
+        }
+        clearPlan();
+    }
+
+    private void clearPlan() {
+        blocked = false;
+        for (Slot slot : slots) {
+            slot.planned = false;
+            slot.local = slot.member.vote == null ? null : slot.local;
+        }
+    }
+
+    private void restartAfter(long delayMs) {
+        abortHolds();
+        dryRun = true;
+        slots.forEach(slot -> slot.sequential = true);
+        int round = roundCount;
+        coordinator.getScheduler().schedule(delayMs, () -> {
+            if (round == roundCount) {
+                advance();
+            }
+        });
     }
 
     private void countVote() {
@@ -265,28 +329,30 @@ final class GroupSetup {
         }
     }
 
-    private void startMember(Member member) {
+    private void startMember(Slot slot) {
         RequestResolver resolver = coordinator.getResolver();
+        Reservation reservation = slot.member.reservation;
         try {
-            Route primaryRoute = member.primary == null
-                    ? resolver.findPrimaryRoute(member.reservation)
-                    : Relations.getRoute(
-                            Objects.requireNonNull(member.primary.vote).accepted.build());
-            member.setup = new MemberSetup(
-                    member, resolver.createRouteSearch(member.reservation, primaryRoute, member.hasBackup));
+            Attempt primary = slot.primary == null
+                    ? null
+                    : Objects.requireNonNull(slot.primary.local).attempt();
+            Route primaryRoute = primary == null
+                    ? resolver.findPrimaryRoute(reservation)
+                    : new Route(primary.getDomainsList(), primary.getLinksList());
+            slot.setup = new MemberSetup(slot, resolver.createRouteSearch(reservation, primaryRoute, slot.hasBackup));
         } catch (InvalidInputException e) {
-            refuseByOrigin(member, Refusal.Reason.NO_ROUTE, String.valueOf(e.getMessage()));
+            transaction.refuseByOrigin(slot.member, Refusal.Reason.NO_ROUTE, "", String.valueOf(e.getMessage()));
             return;
         }
-        coordinator.startNegotiation(member.setup);
+        coordinator.startNegotiation(slot.setup);
     }
 
-    /** Returns whether {@code member} is held on {@code linkId}, and the directory has a route for it without that link. */
-    private boolean canAvoidLink(Member member, String linkId) {
-        Attempt attempt = member.vote == null ? null : member.vote.local.attempt();
+    /** Returns whether {@code slot} is on {@code linkId}, and the directory has a route for it without that link. */
+    private boolean canAvoidLink(Slot slot, String linkId) {
+        Attempt attempt = slot.local == null ? null : slot.local.attempt();
         return attempt != null
                 && attempt.getLinksList().contains(linkId)
-                && member.reservation.getPathCount() == 0
+                && slot.member.reservation.getPathCount() == 0
                 && coordinator
                                 .getState()
                                 .getConfig()
@@ -301,131 +367,44 @@ final class GroupSetup {
 
     private Siblings.Builder listSiblings() {
         return Siblings.newBuilder()
-                .addAllSequences(members.stream()
-                        .map(member -> member.vote)
-                        .filter(Objects::nonNull)
-                        .map(vote -> vote.local.attempt().getSequence())
+                .addAllSequences(slots.stream()
+                        .flatMap(slot -> Stream.ofNullable(slot.member.vote))
+                        .map(vote -> vote.local().attempt().getSequence())
                         .toList());
     }
 
-    private void moveToFront(Member member) {
-        members.remove(member);
-        members.addFirst(member);
-        members.forEach(other -> other.sequential = true);
-        if (member.primary != null) {
-            moveToFront(member.primary);
-        }
-    }
-
-    private void restartAfterBackoff(Member cause) {
-        long nowMs = coordinator.getMonotonicMs();
-
-        abortMembers();
-        // Only the member that met the race goes first, so that the group holds nothing until that race is over.
-        if (reorderCount == 0) {
-            moveToFront(cause);
-        }
-        long windowMs = Math.min(MAX_BACKOFF_WINDOW_MS, Math.max(MIN_BACKOFF_MS, nowMs - roundStartMs) * roundCount);
-        int round = roundCount;
-        coordinator
-                .getScheduler()
-                .schedule(
-                        MIN_BACKOFF_MS
-                                + coordinator.getEnvironment().getRandom().nextLong(windowMs),
-                        () -> {
-                            if (round == roundCount) {
-                                startRound();
-                            }
-                        });
-    }
-
-    private void abortMembers() {
-        roundCount++;
-        voteCount = 0;
-        lenders.clearHolds();
-        for (Member member : members) {
-            if (member.setup != null) {
-                member.setup.cancel();
-            } else if (member.vote != null) {
-                coordinator.getParticipant().sendFromOrigin(member.vote.local, Signal.Type.ABORT);
+    /** Returns {@code local} with the planned loads on its links, as far as its context can take them. */
+    private LocalAttempt addPlannedLoads(LocalAttempt local) {
+        List<String> links = GroupLenders.createLoad(local.attempt()).getLinksList();
+        AttemptContext.Builder context = local.context().toBuilder();
+        int byteCount = local.context().getSerializedSize() + GroupLenders.LENGTH_PREFIX_BYTES;
+        for (Slot slot : slots) {
+            if (slot.planned) {
+                Allocation sibling = GroupLenders.createLoad(
+                        Objects.requireNonNull(slot.local).attempt());
+                PlannedLoad load = PlannedLoad.newBuilder()
+                        .addAllLinks(sibling.getLinksList().stream()
+                                .filter(links::contains)
+                                .toList())
+                        .setMbps(sibling.getMbps())
+                        .setStartS(sibling.getStartS())
+                        .setEndS(sibling.getEndS())
+                        .build();
+                int loadBytes = CodedOutputStream.computeMessageSize(Siblings.PLANNED_LOADS_FIELD_NUMBER, load);
+                if (load.getLinksCount() > 0 && byteCount + loadBytes <= SignalValidator.MAX_CONTEXT_BYTES) {
+                    byteCount += loadBytes;
+                    context.getSiblingsBuilder().addPlannedLoads(load);
+                }
             }
-            member.setup = null;
-            member.vote = null;
         }
+        return local.withContext(context.build());
     }
 
-    private void decideGroup() {
-        Reservation first = members.getFirst().reservation;
-        Group group = Objects.requireNonNull(coordinator
-                        .getLog()
-                        .findGroup(StoreKeys.createGroupKey(first.getCustomer(), first.getGroupId())))
-                .toBuilder()
-                .addAllDecidedSequences(listSiblings().getSequencesList())
-                .build();
-        // Each receipt lists the sequences, as offsets of at most 4 bytes.
-        long byteCount = group.getSerializedSize() + 4L * group.getDecidedSequencesCount() * members.size();
-        for (Member member : members) {
-            Vote vote = Objects.requireNonNull(member.vote);
-            // The commit record repeats the offers, and its receipt the request.
-            byteCount += 2L
-                            * coordinator
-                                    .getRelations()
-                                    .createRecord(vote.accepted
-                                            .clone()
-                                            .setPhase(Reservation.Phase.COMMITTING)
-                                            .build())
-                                    .build()
-                                    .getSerializedSize()
-                    + 2L * vote.local.key().size()
-                    + vote.offers.stream().mapToInt(Offer::getSerializedSize).sum();
+    private void moveToFront(Slot slot) {
+        slots.remove(slot);
+        slots.addFirst(slot);
+        if (slot.primary != null) {
+            moveToFront(slot.primary);
         }
-        if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
-            refuseByOrigin(
-                    members.getFirst(),
-                    Refusal.Reason.POLICY,
-                    "the group needs " + byteCount + " bytes in one log entry; split it");
-            return;
-        }
-        roundCount++;
-        coordinator.getLog().appendAtomically(() -> {
-            coordinator.getLog().append(LogRecord.newBuilder().setGroup(group));
-            // A root is decided before the extensions that it lists.
-            members.stream()
-                    .sorted(Comparator.comparing(
-                            member -> !member.reservation.getRootRequestId().isEmpty()))
-                    .forEach(member -> {
-                        Vote vote = Objects.requireNonNull(member.vote);
-                        coordinator.decideAttempt(member, vote.local, vote.offers, vote.accepted);
-                    });
-        });
-        coordinator.getLog().runWhenAllDurable(permit::release);
-    }
-
-    private void refuseByOrigin(Member member, Refusal.Reason reason, String detail) {
-        refuseGroup(
-                member,
-                coordinator.createRefused(
-                        member.reservation,
-                        Refusal.newBuilder().setReason(reason).setDetail(detail)),
-                true);
-    }
-
-    private void refuseGroup(Member cause, Reservation refused, boolean byOrigin) {
-        abortMembers();
-        Refusal.Builder refusal = Refusal.newBuilder()
-                .setReason(Refusal.Reason.POLICY)
-                .setRule(Limits.GROUP_RULE)
-                .setDetail("the group was refused because " + refused.getRequestId() + " was");
-        coordinator
-                .getLog()
-                .appendAtomically(() -> members.forEach(member -> {
-                    Reservation outcome =
-                            member == cause ? refused : coordinator.createRefused(member.reservation, refusal);
-                    coordinator.removeOperation(member);
-                    coordinator
-                            .appendRefusal(outcome, member != cause || byOrigin)
-                            .runWhenDurable(() -> member.notifyListeners(outcome));
-                }));
-        coordinator.getLog().runWhenAllDurable(permit::release);
     }
 }

@@ -71,12 +71,11 @@ abstract class Negotiation extends Operation {
 
     Negotiation(
             Coordinator coordinator,
-            ByteString reservationKey,
             Reservation reservation,
             RouteSearch search,
             RequestQueue.Permit permit,
             Deadline deadline) {
-        super(reservationKey);
+
         this.coordinator = coordinator;
 
         this.reservation = reservation;
@@ -102,7 +101,8 @@ abstract class Negotiation extends Operation {
     /** Ends the attempts that the subclass has created. */
     void abandonAttempts() {}
 
-    void resendIfSilent(long nowMs) {}
+    /** Called periodically until the deadline. */
+    void checkAttempts(long nowMs) {}
 
     boolean hasExpired(long nowMs) {
         return deadline.hasPassed(nowMs);
@@ -161,7 +161,6 @@ abstract class Negotiation extends Operation {
         return startMs;
     }
 
-    @Override
     final void checkProgress(long nowMs) {
         long ageMs = nowMs - startMs;
         if (permit.isReleased()) {
@@ -173,10 +172,8 @@ abstract class Negotiation extends Operation {
             // A backup that cannot be checked in time must not cost the primary.
             search.abandonProtection();
             tryNextRoute();
-        } else if (quote == null) {
-            resendIfSilent(nowMs);
         } else {
-            quote.resendIfSilent(nowMs);
+            checkAttempts(nowMs);
         }
     }
 
@@ -260,8 +257,8 @@ abstract class Negotiation extends Operation {
         long nowMs = coordinator.getMonotonicMs();
         long lastSendMs = answered.getLastSendMs();
         // A prompt answer to a repeated signal means that the first was lost, which says nothing about load.
-        if (answered.firstSendMs == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
-            permit.recordRoundTrip(route, nowMs - answered.firstSendMs);
+        if (answered.getFirstSendMs() == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
+            permit.recordRoundTrip(route, nowMs - answered.getFirstSendMs());
         }
         answered.recordAnswer(nowMs);
     }
@@ -311,7 +308,7 @@ abstract class Negotiation extends Operation {
     /** Ends the negotiation without an outcome. */
     final void cancel() {
         abandonRoute();
-        coordinator.removeOperation(this);
+        coordinator.removeNegotiation(this);
     }
 
     /** Returns the origin's segment of the reservation that is being replaced, or null. */
@@ -459,13 +456,13 @@ abstract class Negotiation extends Operation {
         abandonAttempts();
         pendingPrimary = null;
         if (quote != null) {
-            coordinator.unregisterAttempt(quote.local);
+            quote.close();
             quote = null;
         }
     }
 
     private void refuseRequest(Refusal refusal, boolean byOrigin) {
-        abandonRoute();
+        cancel();
         Reservation.Builder refused =
                 createOutcome().setPhase(Reservation.Phase.REFUSED).setRefusal(refusal);
         int refusingIndex = byOrigin ? 0 : route.domains().indexOf(refusal.getDomain());

@@ -1,44 +1,40 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.proto.Signal;
 
-/** A {@code HOLD}, {@code PROBE} or {@code QUOTE} that the origin repeats until it is answered. */
-final class OpenSignal {
-    final LocalAttempt local;
-    final long firstSendMs;
-
+/** A signal of the origin about one attempt, which the outbox repeats until it is answered. */
+final class OpenSignal extends Outbox.AttemptEntry {
     private final Coordinator coordinator;
     private final Signal.Type type;
-    private long lastSendMs;
 
     /** Sends the signal. Its answer arrives in a later task. */
     OpenSignal(Coordinator coordinator, LocalAttempt local, Signal.Type type) {
+        super(local);
         this.coordinator = coordinator;
-        this.local = local;
         this.type = type;
-        this.firstSendMs = coordinator.getMonotonicMs();
-        send(firstSendMs);
-    }
-
-    long getLastSendMs() {
-        return lastSendMs;
-    }
-
-    void resendIfSilent(long nowMs) {
-        if (nowMs - lastSendMs >= coordinator.getResendIntervalMs(firstSendMs, nowMs)) {
-            send(nowMs);
-        }
+        coordinator.getScheduler().getOutbox().add(this);
     }
 
     /** Reports the round trip to the timeouts of the origin. */
     void recordAnswer(long nowMs) {
         // Counting from the first send would lengthen the timeouts with every lost signal.
-        coordinator.recordRoundTrip(nowMs - lastSendMs);
+        coordinator.recordRoundTrip(nowMs - getLastSendMs());
     }
 
-    private void send(long nowMs) {
-        lastSendMs = nowMs;
-        coordinator.getParticipant().sendFromOrigin(local, type);
+    /** Ends the repetition, and ignores later answers. */
+    void close() {
+        cancel();
+        coordinator.unregisterAttempt(local);
+    }
+
+    @Override
+    protected void send() {
+        if (type == Signal.Type.COMMIT) {
+            coordinator.getParticipant().sendCommit(local);
+        } else {
+            coordinator.getParticipant().sendFromOrigin(local, type);
+        }
     }
 }

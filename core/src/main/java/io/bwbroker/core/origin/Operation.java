@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
@@ -16,21 +15,10 @@ abstract class Operation {
         }
     }
 
-    final ByteString reservationKey;
-    /** When the coordinator took this operation. */
-    long addedMs;
-
     private final List<Waiter> waiters = new ArrayList<>(1);
-
-    Operation(ByteString reservationKey) {
-        this.reservationKey = reservationKey;
-    }
 
     /** {@code signal} has been validated, and concerns an attempt that this operation has registered. */
     abstract void onSignal(Signal signal);
-
-    /** Retransmits and enforces deadlines. */
-    abstract void checkProgress(long nowMs);
 
     /** Answers {@code call} with the reservation when the operation ends, if it is still open then. */
     final void addCall(PendingCalls.PendingCall<Reservation> call) {
@@ -50,12 +38,15 @@ abstract class Operation {
         waiters.add(new Waiter(null, _ -> action.run()));
     }
 
-    final void moveListenersTo(Operation successor) {
-        successor.waiters.addAll(waiters);
+    final boolean hasListeners() {
+        return waiters.stream().anyMatch(Waiter::isWaiting);
     }
 
+    /** Each listener is notified once, and may add itself again. */
     final void notifyListeners(Reservation reservation) {
-        for (Waiter waiter : waiters) {
+        List<Waiter> notified = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : notified) {
             if (waiter.isWaiting()) {
                 waiter.listener.accept(reservation);
             }

@@ -62,7 +62,7 @@ public final class PendingCalls {
         }
 
         /** Replaces the default answer to a timeout, which is {@code UNAVAILABLE}. */
-        void onTimeout(Runnable action) {
+        public void onTimeout(Runnable action) {
             timeoutAction = action;
         }
 

@@ -20,7 +20,7 @@ final class Quote extends Negotiation {
     private final List<Alternatives> linkAlternatives = new ArrayList<>();
 
     Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
-        super(coordinator, coordinator.createTemporaryKey(), reservation, search, permit, new Deadline(coordinator));
+        super(coordinator, reservation, search, permit, new Deadline(coordinator));
     }
 
     /** Returns the alternatives of each link that has refused, if the request asks for them. */
@@ -83,7 +83,7 @@ final class Quote extends Negotiation {
     }
 
     private void finishQuote(Reservation result) {
-        coordinator.removeOperation(this);
+        coordinator.removeNegotiation(this);
         coordinator.getLog().getOpenEntry().runWhenDurable(() -> notifyListeners(result));
     }
 }

@@ -43,8 +43,9 @@ record Relations(DomainState state, LeaderLog log) {
         Reservation old = find(reservation, reservation.getRequest().getReplaces());
         Reservation result = reservation;
         if (old != null && isBooked(old)) {
-            Reservation releasing = Completion.beginRelease(log, old, reservation.getArrivalMs() / 1000)
+            Reservation releasing = Release.begin(log, old, reservation.getArrivalMs() / 1000)
                     .setReplacedBy(reservation.getRequestId())
+                    .setReplacementReported(reservation.getPhase() == Reservation.Phase.CONFIRMED)
                     .build();
             updateLists(releasing, changes);
             result = takeOverLists(reservation, old);
@@ -165,7 +166,7 @@ record Relations(DomainState state, LeaderLog log) {
         return result.addAllLeftBehind(incompatibleIds).build();
     }
 
-    private static boolean isRelated(Reservation reservation) {
+    static boolean isRelated(Reservation reservation) {
         return RequestSyntax.findReferencedId(reservation.getRequest()) != null;
     }
 

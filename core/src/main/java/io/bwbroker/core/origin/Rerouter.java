@@ -1,7 +1,6 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -15,8 +14,6 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Hop;
-import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -46,34 +43,6 @@ final class Rerouter {
     /** {@code retryMs} is the delay that follows a transient refusal. */
     private record Task(ByteString key, long startS, long retryMs) {}
 
-    /** Reports the round trip of its hold to the window. */
-    private final class RerouteSetup extends Setup {
-        RerouteSetup(Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
-            super(Rerouter.this.coordinator, Relations.createKey(reservation), reservation, search, permit);
-            negotiatingCount++;
-        }
-
-        @Override
-        void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
-            // The time of a search is no queueing.
-            if (accepted.getEarlierRefusalsCount() == 0) {
-                window.recordRoundTrip(
-                        scheduler.getMonotonicMs() - getStartMs(),
-                        permit.getTargetMs(),
-                        runningKeys.size(),
-                        permit.getActiveCount() - negotiatingCount);
-            }
-            negotiatingCount--;
-            super.finishHeld(local, offers, accepted);
-        }
-
-        @Override
-        void finishRefused(Reservation refused, boolean byOrigin) {
-            negotiatingCount--;
-            super.finishRefused(refused, byOrigin);
-        }
-    }
-
     private final DomainState state;
     private final LeaderLog log;
     private final Scheduler scheduler;
@@ -86,8 +55,6 @@ final class Rerouter {
     private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
     private final Set<ByteString> runningKeys = new HashSet<>();
     private final RerouteWindow window = new RerouteWindow();
-    /** The reroutes that hold a permit. */
-    private int negotiatingCount;
 
     private boolean continuationScheduled;
 
@@ -149,8 +116,7 @@ final class Rerouter {
     }
 
     /** Counts {@code operation} against the window, and runs {@code onEnd} after it. */
-    private void trackOperation(Operation operation, Runnable onEnd) {
-        ByteString key = operation.reservationKey;
+    private void trackOperation(ByteString key, Operation operation, Runnable onEnd) {
         runningKeys.add(key);
         operation.addContinuation(() -> scheduler.enqueue(() -> {
             runningKeys.remove(key);
@@ -179,10 +145,9 @@ final class Rerouter {
             addLater(task, BUSY_RETRY_MS);
         } else if (nowS >= reservation.getEndS()) {
             trackOperation(
-                    coordinator.startCompletion(
-                            task.key,
-                            Completion.beginRelease(log, reservation, nowS).build(),
-                            false),
+                    task.key,
+                    coordinator.startRelease(
+                            Release.begin(log, reservation, nowS).build()),
                     () -> {});
         } else if (failedLinks.isEmpty() || !reservation.getPathList().containsAll(failedLinks)) {
             // No path avoids an access link.
@@ -230,10 +195,17 @@ final class Rerouter {
                 .getFlowControl()
                 .admitRecordedSetups(
                         reservation.toBuilder().setCustomer(SHARE_ID).build(), 1);
-        Setup setup = new RerouteSetup(reservation, search, permit);
-        trackOperation(setup, () -> finishReplacement(task, old, setup.reservationKey));
-        log.append(LogRecord.newBuilder().setReservation(reservation));
-        coordinator.startNegotiation(setup);
+        Transaction transaction = coordinator.startTransaction(null, List.of(reservation), permit);
+        Transaction.Member member = transaction.getMembers().getFirst();
+        trackOperation(member.key, member, () -> {
+            // A reroute takes three round trips.
+            window.recordRoundTrip(
+                    (scheduler.getMonotonicMs() - transaction.getStartMs()) / 3,
+                    permit.getTargetMs(),
+                    runningKeys.size(),
+                    permit.getActiveCount() - runningKeys.size());
+            finishReplacement(task, old, member.key);
+        });
     }
 
     private void finishReplacement(Task task, Reservation old, ByteString key) {
@@ -263,10 +235,9 @@ final class Rerouter {
     /** The new total and what stays charged of {@code old} together stay within its price limit, or else its total. */
     private ReservationRequest createRequest(Reservation old) {
         ReservationRequest oldRequest = Requests.getEffective(old);
-        long creditMicros =
-                Completion.beginRelease(log, old, environment.getDomainTimeMs() / 1000).getHopsList().stream()
-                        .mapToLong(Hop::getCreditMicros)
-                        .sum();
+        long creditMicros = Release.begin(log, old, environment.getDomainTimeMs() / 1000).getHopsList().stream()
+                .mapToLong(Hop::getCreditMicros)
+                .sum();
         long limitMicros = oldRequest.hasMaxPriceMicros() ? oldRequest.getMaxPriceMicros() : old.getTotalMicros();
         return ReservationRequest.newBuilder()
                 .setReplaces(old.getRequestId())

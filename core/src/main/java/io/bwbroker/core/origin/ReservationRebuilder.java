@@ -72,7 +72,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
             return LogRecord.newBuilder();
         }
         if (segment.hasReleasedAtS()) {
-            reservation = Completion.addCredits(reservation, segment)
+            reservation = Release.addCredits(reservation, segment)
                     .setPhase(segment.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
                     .setReleasedAtS(segment.getReleasedAtS())
                     .setReplacedBy(replacementId.isEmpty() ? reservation.getReplacedBy() : replacementId)

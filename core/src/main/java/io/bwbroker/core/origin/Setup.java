@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Offer;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * has passed and a probe has found no holds in the way. The probe ends a request that no longer fits, which would
  * otherwise keep taking turns on the last capacity with those that do.
  */
-class Setup extends Negotiation {
+abstract class Setup extends Negotiation {
     private static final long MIN_BACKOFF_WINDOW_MS = 8;
     private static final long MAX_BACKOFF_WINDOW_MS = 500;
     private static final long MIN_PROBE_INTERVAL_MS = 5;
@@ -40,27 +39,17 @@ class Setup extends Negotiation {
 
     Setup(
             Coordinator coordinator,
-            ByteString reservationKey,
-            Reservation reservation,
-            RouteSearch search,
-            RequestQueue.Permit permit) {
-        this(coordinator, reservationKey, reservation, search, permit, new Deadline(coordinator));
-    }
-
-    Setup(
-            Coordinator coordinator,
-            ByteString reservationKey,
             Reservation reservation,
             RouteSearch search,
             RequestQueue.Permit permit,
             Deadline deadline) {
-        super(coordinator, reservationKey, reservation, search, permit, deadline);
+        super(coordinator, reservation, search, permit, deadline);
     }
 
     @Override
     void tryRoute(boolean wasUnreachable) {
         backoffEndMs = 0;
-        if (wasUnreachable) {
+        if (wasUnreachable || isDryRun()) {
             sendProbe();
         } else {
             startHold();
@@ -84,17 +73,11 @@ class Setup extends Negotiation {
     }
 
     @Override
-    void resendIfSilent(long nowMs) {
+    void checkAttempts(long nowMs) {
         if (hold != null && holdQueued && deadline.isOverdue(holdStartMs, nowMs)) {
             // The probes keep the request alive, but must not keep its holds.
             backOff(0);
             sendProbe();
-        }
-        if (hold != null) {
-            hold.resendIfSilent(nowMs);
-        }
-        if (probe != null) {
-            probe.resendIfSilent(nowMs);
         }
     }
 
@@ -109,7 +92,7 @@ class Setup extends Negotiation {
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
             case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
             case UNREACHABLE -> onUnreachable(signal.getRefusal());
-            case CLEAR -> onProbeAnswer(true);
+            case CLEAR -> onProbeAnswer(signal);
             case BUSY -> {
                 if (hold != null && hold.local.key().equals(signal.getAttempt())) {
                     if (!holdQueued) {
@@ -118,13 +101,13 @@ class Setup extends Negotiation {
                     backOff(0);
                     sendProbe();
                 } else {
-                    onProbeAnswer(false);
+                    onProbeAnswer(signal);
                 }
             }
             case OVERLOADED -> {
                 backOff(MIN_OVERLOAD_BACKOFF_MS);
                 forgetProbe();
-                setTimer(backoffEndMs - coordinator.getMonotonicMs(), this::startHold);
+                setTimer(backoffEndMs - coordinator.getMonotonicMs(), () -> tryRoute(false));
             }
             case QUEUED -> {
                 holdQueued = true;
@@ -134,25 +117,16 @@ class Setup extends Negotiation {
         }
     }
 
-    @Override
-    void finishRefused(Reservation refused, boolean byOrigin) {
-        coordinator.removeOperation(this);
-        // Rule 7: the refusal is committed before the client sees it.
-        coordinator.appendRefusal(refused, byOrigin).runWhenDurable(() -> notifyListeners(refused));
-        // Storing the refusal is part of the work that counts against the customer's share.
-        coordinator.getLog().runWhenAllDurable(permit::release);
+    /** Takes over the hold, for which every domain has voted. */
+    abstract void finishHeld(Transaction.Vote vote);
+
+    /** Returns whether to find a route with probes alone, and hold nothing. */
+    boolean isDryRun() {
+        return false;
     }
 
-    /** Takes over the hold of {@code local}, for which every domain has voted. */
-    void finishHeld(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {
-        coordinator.decideAttempt(this, local, offers, accepted);
-        if (local.isLast()) {
-            // No neighbour has delayed this setup, so only the origin's own log can push back.
-            coordinator.getLog().runWhenAllDurable(permit::release);
-        } else {
-            permit.release();
-        }
-    }
+    /** {@code answer} is {@code CLEAR} or {@code BUSY}: committed reservations leave enough capacity on the route of {@code local}. */
+    void finishDryRun(LocalAttempt local, Signal answer) {}
 
     private void onHeld(Signal answer) {
         OpenSignal decided = Objects.requireNonNull(hold, "HELD without a hold");
@@ -162,28 +136,41 @@ class Setup extends Negotiation {
         if (checkPrice(answer, true)) {
             cancelTimer();
             forgetProbe();
-            finishHeld(decided.local, answer.getOffersList(), createPricedOutcome(answer.getOffersList()));
+            decided.complete();
+            decided.close();
+            coordinator.removeNegotiation(this);
+            finishHeld(new Transaction.Vote(
+                    decided.local, answer.getOffersList(), createPricedOutcome(answer.getOffersList())));
         }
     }
 
-    private void onProbeAnswer(boolean clear) {
+    private void onProbeAnswer(Signal answer) {
+        boolean clear = answer.getType() == Signal.Type.CLEAR;
         markReachable();
         long nowMs = coordinator.getMonotonicMs();
         OpenSignal answered = Objects.requireNonNull(probe, "an answer without a probe");
         answered.recordAnswer(nowMs);
-        permit.getProbeQueue().recordRoundTrip(getRoute(), nowMs - answered.firstSendMs);
+        permit.getProbeQueue().recordRoundTrip(getRoute(), nowMs - answered.getFirstSendMs());
         forgetProbe();
+        if (isDryRun()) {
+            finishDryRun(answered.local, answer);
+            return;
+        }
         if (clear) {
             deadline.recordProgress();
         }
         long remainingMs = backoffEndMs - nowMs;
-        long intervalMs = Math.clamp(
-                deadline.getAgeMs(nowMs) / AGE_PER_PROBE_INTERVAL, MIN_PROBE_INTERVAL_MS, MAX_BACKOFF_WINDOW_MS);
+        long intervalMs = getProbeIntervalMs(nowMs);
         if (hold != null || !clear || remainingMs > intervalMs) {
             setTimer(intervalMs, this::sendProbe);
         } else {
             setTimer(Math.max(0, remainingMs), this::startHold);
         }
+    }
+
+    final long getProbeIntervalMs(long nowMs) {
+        return Math.clamp(
+                deadline.getAgeMs(nowMs) / AGE_PER_PROBE_INTERVAL, MIN_PROBE_INTERVAL_MS, MAX_BACKOFF_WINDOW_MS);
     }
 
     /** The window starts at the time that the failed attempt took, which grows with the length of the path. */
@@ -210,7 +197,7 @@ class Setup extends Negotiation {
 
     private void abortHold() {
         if (hold != null) {
-            coordinator.unregisterAttempt(hold.local);
+            hold.close();
             coordinator.getParticipant().withdrawHold(hold.local);
             hold = null;
         }
@@ -230,7 +217,7 @@ class Setup extends Negotiation {
 
     private void forgetProbe() {
         if (probe != null) {
-            coordinator.unregisterAttempt(probe.local);
+            probe.close();
             probe = null;
             permit.getProbeQueue().closeProbe();
         } else if (probeQueued) {

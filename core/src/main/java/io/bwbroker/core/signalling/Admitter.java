@@ -94,10 +94,17 @@ record Admitter(
         if (refusal == null && local.context().hasSiblings()) {
             refusal = getQuota(local).findGroupRefusal();
         }
-        if (refusal == null && admissible.contended() && local.context().hasSiblings()) {
+        if (refusal == null && local.context().hasSiblings() && isContended(local, admissible)) {
             refusal = new GroupContention(state, local, admissible).findRefusal();
         }
         return refusal == null ? admissible : new Verdict.Refused(refusal);
+    }
+
+    /** As {@link Verdict.Admissible#contended}, beside the planned loads of a group's probe. */
+    boolean isContended(LocalAttempt local, Verdict.Admissible verdict) {
+        return verdict.contended()
+                || (local.context().getSiblings().getPlannedLoadsCount() > 0
+                        && !new GroupContention(state, local, verdict).fitsBesideAllHolds());
     }
 
     /** Returns {@code QUEUED} or {@code BUSY} for an attempt that only holds are in the way of. */
@@ -178,7 +185,9 @@ record Admitter(
             // A sibling may have borrowed some of it, or an earlier attempt whose ABORT has not arrived.
             List<Allocation> loads = borrower.borrowLoads(
                     lender.getAllocation(), state.getOverlaps().listLentLoads(seq));
-            if (!loads.isEmpty()) {
+            // The overlap with the replaced allocation also tells its RELEASE which credit is due.
+            if (!loads.isEmpty()
+                    || (verdict.replacement() != null && verdict.replacement().getReplacedSeq() == seq)) {
                 overlaps.add(Overlap.newBuilder()
                         .setAllocationSeq(seq)
                         .setAttempt(lender.getAttempt())

@@ -50,7 +50,7 @@ record CommitHandler(
             List<ByteString> upstreamReceipts,
             LogRecord.Builder record) {
         if (participation.hold.getExtension().hasContext()) {
-            releases.freeReplacedAllocations(participation.hold.toHold());
+            releases.releaseIfUntracked(participation.hold.toHold());
         }
         participation.receipts =
                 addOwnReceipt(participation, offers.subList(1, offers.size()), upstreamReceipts, record);
@@ -83,6 +83,7 @@ record CommitHandler(
         if (participation == null) {
             return false;
         }
+        participation.lastActivityMs = environment.getMonotonicMs();
         if (local.isLast()) {
             onCommitted(local);
             return true;

@@ -7,6 +7,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,10 +43,29 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
                         listForeignHolds(other -> ContentionQueue.ARRIVAL_ORDER.compare(local.attempt(), other) <= 0));
     }
 
-    /** Also returns the load that the attempt would borrow from replaced allocations. */
+    boolean fitsBesideAllHolds() {
+        return state.getLinks().hasRoom(verdict.allocation(), listOwnCorrections());
+    }
+
+    /** Returns the load that the attempt would share with replaced allocations and, negated, the load that its siblings plan. */
+    private List<Allocation> listOwnCorrections() {
+        List<Allocation> allocations = new ArrayList<>();
+        verdict.overlaps().forEach(overlap -> allocations.addAll(overlap.getLoadsList()));
+        for (PlannedLoad load : local.context().getSiblings().getPlannedLoadsList()) {
+            allocations.add(Allocation.newBuilder()
+                    .addAllLinks(load.getLinksList())
+                    .setMbps(-load.getMbps())
+                    .setStartS(load.getStartS())
+                    .setEndS(load.getEndS())
+                    .build());
+        }
+        return allocations;
+    }
+
+    /** Also returns {@link #listOwnCorrections}. */
     private List<Allocation> listForeignHolds(Predicate<Attempt> filter) {
         Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
-        List<Allocation> allocations = new ArrayList<>();
+        List<Allocation> allocations = listOwnCorrections();
         for (Hold hold : state.getHolds().getHolds()) {
             if (!Collections.disjoint(
                     hold.getAllocation().getLinksList(), verdict.allocation().getLinksList())) {
@@ -58,7 +78,6 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
                 }
             }
         }
-        verdict.overlaps().forEach(overlap -> allocations.addAll(overlap.getLoadsList()));
         return allocations;
     }
 }

@@ -4,7 +4,9 @@ import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
@@ -24,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * are those of docs/protocol.md.
  */
 final class HoldHandler {
-    private static final String WRITE_OFF_RULE = "written_off";
 
     private final ParticipationTable participations;
     private final LeaderLog log;
@@ -35,6 +36,7 @@ final class HoldHandler {
     private final OfferSigner signer;
     private final RefusalRecorder refusals;
     private final CommitReceipts receipts;
+    private final ReleaseHandler releases;
     private final ContentionQueue queue = new ContentionQueue();
     private boolean queueCheckPending;
 
@@ -47,7 +49,9 @@ final class HoldHandler {
             SignalSender sender,
             OfferSigner signer,
             RefusalRecorder refusals,
-            CommitReceipts receipts) {
+            CommitReceipts receipts,
+            ReleaseHandler releases) {
+        this.releases = releases;
         this.participations = participations;
         this.log = log;
         this.decisions = decisions;
@@ -133,17 +137,16 @@ final class HoldHandler {
     /** The tombstone keeps a {@code COMMIT} from ever being acknowledged, so the attempt is never confirmed. */
     void writeOff(Participation participation) {
         participations.remove(participation.local);
-        refusals.replaceHoldWithTombstone(participation.local, participation.hold.getSeq(), WRITE_OFF_RULE);
+        refusals.replaceHoldWithTombstone(participation.local, participation.hold.getSeq(), Limits.WRITE_OFF_RULE);
         abortIfWrittenOff(participation.local);
+        refusals.answerIfResolved(participation.local, Signal.Type.REFUSED);
         scheduleQueueCheck();
     }
 
     /** Takes the place of the origin for the domains downstream. */
     boolean abortIfWrittenOff(LocalAttempt local) {
         Segment segment = log.findSegment(local);
-        boolean writtenOff = segment != null
-                && segment.getRefusal().getRule().equals(WRITE_OFF_RULE)
-                && segment.getRefusal().getReason() == Refusal.Reason.TIMEOUT;
+        boolean writtenOff = segment != null && Disruptions.isWriteOff(segment.getRefusal());
         if (writtenOff) {
             log.runWhenAllDurable(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
         }
@@ -192,9 +195,15 @@ final class HoldHandler {
     }
 
     private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
+        if (local.hasContext()) {
+            // Only a confirmed reservation is replaced. Its own overlaps must end first, or freeing it would count
+            // their load twice.
+            verdict.overlaps().forEach(overlap -> releases.freeReplacedAllocations(overlap.getAttempt()));
+        }
         Hold extension = local.hasContext() ? createExtension(local, verdict) : Hold.getDefaultInstance();
         LoggedHold hold = decisions.encodeHold(local, verdict.load(), verdict.ownOffer(), extension);
         PendingEntry entry = log.append(hold);
+
         // The decision of a path of one domain follows at once, in the same entry.
         if (local.getDomainCount() > 1) {
             entry.markAwaited();

@@ -68,10 +68,11 @@ public final class Participant implements NeighbourListener {
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
         RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment, options.earlyCrankback());
-        holds = new HoldHandler(
-                participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts);
-        recoveries = new RecoveryHandler(participations, log, holds, refusals);
         releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
+        holds = new HoldHandler(
+                participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);
+        recoveries = new RecoveryHandler(participations, log, holds, refusals);
+
         commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
@@ -105,16 +106,15 @@ public final class Participant implements NeighbourListener {
         }
     }
 
-    /** Appends the origin's decision, in {@code record} with the new value of the reservation, and starts the commit. */
+    /** Appends the origin's decision, in {@code record} with the new value of the reservation. */
     public void decideAttempt(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
         Participation participation =
                 Objects.requireNonNull(participations.find(local.key()), "the origin has no hold");
         commits.appendCommit(participation, offers, List.of(), record);
-        resendCommit(local);
         holds.scheduleQueueCheck();
     }
 
-    public void resendCommit(LocalAttempt local) {
+    public void sendCommit(LocalAttempt local) {
         commits.forwardCommit(local);
         stalls.ensureScheduled();
     }
@@ -127,6 +127,7 @@ public final class Participant implements NeighbourListener {
                 List.of(),
                 record.getReservation().getDisruptionsList(),
                 record);
+        holds.scheduleQueueCheck();
     }
 
     /** Releases the attempt in this domain and downstream, without a word from upstream. */
@@ -140,14 +141,18 @@ public final class Participant implements NeighbourListener {
         releases.onReleased(local, Signal.getDefaultInstance());
     }
 
-    /** Gives up the holds that only {@code neighbourId} could resolve, and returns their number. */
-    public int writeOffHolds(String neighbourId) {
-        List<Participation> stalled = participations.listAll().stream()
-                .filter(participation -> participation.isHolding()
-                        && participation.local.getUpstreamDomain().equals(neighbourId))
+    /** Returns the attempts across the border with {@code neighbourId} that are held, or committed and not yet acknowledged. */
+    public List<LocalAttempt> listBorderAttempts(String neighbourId) {
+        return participations.listAll().stream()
+                .map(participation -> participation.local)
+                .filter(local -> local.getUpstreamDomain().equals(neighbourId)
+                        || local.getDownstreamDomain().equals(neighbourId))
                 .toList();
-        stalled.forEach(holds::writeOff);
-        return stalled.size();
+    }
+
+    /** Gives up the hold of {@code local}, which does not originate here. */
+    public void writeOffHold(LocalAttempt local) {
+        holds.writeOff(Objects.requireNonNull(participations.find(local.key())));
     }
 
     /** Frees the allocations that {@code hold} replaces or has borrowed from, for a commit that is recovered. */
@@ -221,14 +226,15 @@ public final class Participant implements NeighbourListener {
         sender.markConnected(neighbourId);
         for (Participation participation : participations.listAll()) {
             LocalAttempt local = participation.local;
-            if (neighbourId.equals(local.getDownstreamDomain())) {
+            // The origin has its signals in the outbox.
+            if (!local.isOrigin() && neighbourId.equals(local.getDownstreamDomain())) {
                 if (participation.isHolding()) {
                     holds.forwardHold(participation);
                 } else {
                     commits.forwardCommit(local);
                 }
             } else if (neighbourId.equals(local.getUpstreamDomain()) && participation.isHolding()) {
-                stalls.sendInquiry(participation);
+                stalls.startInquiry(participation);
             }
         }
     }
@@ -275,6 +281,11 @@ public final class Participant implements NeighbourListener {
                 holds.scheduleQueueCheck();
             }
             case RELEASED -> releases.onReleased(local, signal);
+            case SUPERSEDE -> {
+                releases.onSupersede(local);
+                holds.scheduleQueueCheck();
+            }
+            case SUPERSEDED -> releases.onSuperseded(local);
             case PROBE, QUOTE -> {
                 if (participation == null) {
                     probes.onProbe(local, signal.getType());
@@ -309,7 +320,7 @@ public final class Participant implements NeighbourListener {
 
     private static boolean needsSegment(Signal.Type type) {
         return switch (type) {
-            case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED -> true;
+            case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED, SUPERSEDE, SUPERSEDED -> true;
             default -> false;
         };
     }

@@ -38,10 +38,10 @@ final class Participation {
     /** When the hold was placed or taken over. */
     final long startMs;
 
-    /** When the participation began, committed or last sent {@code INQUIRE}. */
+    /** When the participation began, or last forwarded {@code COMMIT}. */
     long lastActivityMs;
 
-    boolean stallReported;
+    boolean inquiring;
 
     /** Set by {@link ParticipationTable}, for the actions that wait for an entry. */
     boolean removed;

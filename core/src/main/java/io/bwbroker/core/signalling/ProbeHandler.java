@@ -101,7 +101,7 @@ final class ProbeHandler {
         if (verdict == null) {
             return;
         }
-        if (type == Signal.Type.PROBE && verdict.contended()) {
+        if (type == Signal.Type.PROBE && admitter.isContended(local, verdict)) {
             sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.BUSY, local));
         } else {
             Signal.Builder answer = createSignal(Signal.Type.CLEAR, local)

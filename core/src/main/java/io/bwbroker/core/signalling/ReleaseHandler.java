@@ -16,6 +16,7 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Segment;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
@@ -54,18 +56,64 @@ record ReleaseHandler(
             answerIfWrittenOff(local);
             return;
         }
-        if (!segment.hasReleasedAtS()) {
+        if (segment.hasReleasedAtS()) {
+            segment = storeLateReceipts(segment, receipts);
+        } else {
+            Hold replacement = findCommittedReplacement(segment.getHold());
             segment = freeAllocation(
                     local,
                     segment.toBuilder().addAllDisruptions(disruptions).build(),
                     claimedTimeS,
                     receipts,
-                    "",
+                    replacement,
                     record);
-        } else if (segment.getDisruptionsList().stream().anyMatch(Disruptions::isTermination)) {
-            segment = storeLateReceipts(segment, receipts);
         }
         continueRelease(local, segment, disruptions);
+    }
+
+    /** Returns the latest committed hold that replaces {@code old}. The origin releases {@code old} once it has confirmed that. */
+    private @Nullable Hold findCommittedReplacement(Hold old) {
+        long seq = old.getDecision().getSeq();
+        return state.getOverlaps().listByAllocation(seq).reversed().stream()
+                .filter(overlap -> !overlap.getCommittedAttempt().isEmpty())
+                .map(overlap -> Objects.requireNonNull(log.findSegment(overlap.getCommittedAttempt()))
+                        .getHold())
+                .filter(hold -> hold.getReplacement().getReplacedSeq() == seq)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Frees what the confirmed attempt replaces, in the domains of its own path. A dead carrier keeps the old one's {@code RELEASE} from them. */
+    void onSupersede(LocalAttempt local) {
+        if (!freeReplacedAllocations(local.key())) {
+            return;
+        }
+        if (local.isLast()) {
+            onSuperseded(local);
+        } else {
+            sender.sendDownstreamOnceDurableAtOrigin(local, createSignal(Signal.Type.SUPERSEDE, local));
+        }
+    }
+
+    /** Rule 3: relayed only with this domain's own durable record. */
+    void onSuperseded(LocalAttempt local) {
+        Segment segment = log.findSegment(local);
+        if (segment != null && segment.hasHold() && !replacesUnreleased(segment.getHold())) {
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, Signal.Type.SUPERSEDED));
+        }
+    }
+
+    /** Called as {@code hold} commits. Without an overlap the old allocation is already freed, or the hold is of format version 2. */
+    void releaseIfUntracked(Hold hold) {
+        if (hold.hasReplacement() && !replacesUnreleased(hold)) {
+            releaseReplacedSegment(hold);
+        }
+    }
+
+    private boolean replacesUnreleased(Hold hold) {
+        return state.getOverlaps().listByHold(hold.getDecision().getSeq()).stream()
+                .anyMatch(overlap ->
+                        overlap.getAllocationSeq() == hold.getReplacement().getReplacedSeq());
     }
 
     /** No domain from here on has charged for a hold that was written off, so the upstream domains credit their prices in full. */
@@ -74,7 +122,7 @@ record ReleaseHandler(
                 Table.TERMINATION.createKey(ByteString.copyFromUtf8(local.getReservationId())), Termination.parser());
         if (termination != null
                 && termination.getAttempt().equals(local.key())
-                && Disruptions.isWriteOff(termination.getDisruption(), local.getDomain(), local.getUpstreamDomain())) {
+                && !termination.getDisruption().getWrittenOffDomain().isEmpty()) {
             Signal released = createSignal(Signal.Type.RELEASED, local)
                     .addAllExtraCreditsMicros(Collections.nCopies(
                             local.attempt().getDomainsCount() - local.index(), Limits.MAX_PRICE_MICROS))
@@ -98,7 +146,7 @@ record ReleaseHandler(
                             .build(),
                     termination.getStartS(),
                     List.of(),
-                    "",
+                    null,
                     LogRecord.newBuilder());
         }
         continueRelease(local, segment, List.of());
@@ -109,6 +157,7 @@ record ReleaseHandler(
             onReleased(local, Signal.getDefaultInstance());
         }
         if (!local.isLast()) {
+            sender.reportIfUnreachable(local);
             sender.sendDownstreamOnceDurableAtOrigin(
                     local,
                     createSignal(Signal.Type.RELEASE, local)
@@ -123,20 +172,29 @@ record ReleaseHandler(
         }
     }
 
+    /** As {@link #freeReplacedAllocations(Hold)}. Returns false unless this domain has committed {@code attempt}. */
+    boolean freeReplacedAllocations(ByteString attempt) {
+        Segment segment = log.findSegment(attempt);
+        if (segment == null || !segment.hasHold()) {
+            return false;
+        }
+        freeReplacedAllocations(segment.getHold());
+        return true;
+    }
+
     /**
-     * Frees the allocations that {@code hold} replaces or has borrowed from, as the hold commits. One that a sibling replaces is not
-     * released yet: that is left to the sibling's commit or to {@code RELEASE}, so its credit is independent of the order of commits.
+     * Frees the allocations that {@code hold} replaces or shares load with, once it is known to be confirmed. One that a sibling
+     * replaces is not released yet, so that its credit is independent of the order of the signals.
      */
     void freeReplacedAllocations(Hold hold) {
         if (hold.hasReplacement()) {
             releaseReplacedSegment(hold);
         }
-        for (int i = 0; i < hold.getOverlapsCount(); i++) {
-            Segment lender =
-                    Objects.requireNonNull(log.findSegment(hold.getOverlaps(i).getAttempt()));
-            if (!lender.hasReleasedAtS() && !lender.getAllocationFreed()) {
+        for (Overlap overlap : state.getOverlaps().listByHold(hold.getDecision().getSeq())) {
+            Segment shared = Objects.requireNonNull(log.findSegment(overlap.getAttempt()));
+            if (!shared.getAllocationFreed()) {
                 log.append(LogRecord.newBuilder()
-                        .setFreedSegment(lender.toBuilder().setAllocationFreed(true)));
+                        .setFreedSegment(shared.toBuilder().setAllocationFreed(true)));
             }
         }
     }
@@ -150,14 +208,11 @@ record ReleaseHandler(
             freeAllocation(
                     old,
                     segment.toBuilder()
-                            .addExtraCreditsMicros(hold.getReplacement().getCreditMicros())
                             .addAllDisruptions(hold.getContext().getDisruptionsList())
                             .build(),
                     hold.getBillingTimeS(),
                     List.of(),
-                    LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId())
-                            .attempt()
-                            .getRequestId(),
+                    hold,
                     LogRecord.newBuilder());
         }
     }
@@ -210,7 +265,7 @@ record ReleaseHandler(
         log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
     }
 
-    /** A termination precedes the upstream domains' releases, and they can recover those only from their receipts. */
+    /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from their receipts. */
     private Segment storeLateReceipts(Segment segment, List<ByteString> receipts) {
         List<ByteString> allReceipts =
                 ReceiptSealer.limitSize(Stream.concat(segment.getReleaseReceiptsList().stream(), receipts.stream())
@@ -231,16 +286,29 @@ record ReleaseHandler(
             Segment committed,
             long claimedTimeS,
             List<ByteString> receipts,
-            String replacementId,
+            @Nullable Hold replacement,
             LogRecord.Builder record) {
         long releasedAtS = local.isOrigin() ? claimedTimeS : clockGuard.boundEventTimeS(claimedTimeS);
         Segment credited = Billing.addDisruptionCredits(
-                committed, List.of(committed.getHold().getOffer()), releasedAtS);
+                replacement == null
+                        ? committed
+                        : committed.toBuilder()
+                                .addExtraCreditsMicros(
+                                        replacement.getReplacement().getCreditMicros())
+                                .build(),
+                List.of(committed.getHold().getOffer()),
+                releasedAtS);
         ReleaseReceipt.Builder receipt = ReleaseReceipt.newBuilder()
                 .addReleaseTimesS(releasedAtS)
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         if (local.isOrigin()) {
-            receipt.addAllDisruptions(credited.getDisruptionsList()).setReplacedBy(replacementId);
+            receipt.addAllDisruptions(credited.getDisruptionsList())
+                    .setReplacedBy(
+                            replacement == null
+                                    ? ""
+                                    : LocalAttempt.parseStored(replacement.getAttempt(), state.getDomainId())
+                                            .attempt()
+                                            .getRequestId());
         } else {
             credited.getDisruptionsList().stream()
                     .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))

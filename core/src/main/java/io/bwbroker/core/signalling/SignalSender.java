@@ -22,7 +22,7 @@ final class SignalSender {
     private final BrokerEnvironment environment;
     private final OriginListener origin;
     private final long leadershipStartMs;
-    private final OpenSignals openSignals = new OpenSignals();
+    private final RelayedSignals relayedSignals;
     private final Set<String> connectedNeighbours = new HashSet<>();
     private final Map<String, Long> disconnectionTimesMs = new HashMap<>();
 
@@ -31,6 +31,7 @@ final class SignalSender {
         this.scheduler = scheduler;
         this.environment = environment;
         this.origin = origin;
+        this.relayedSignals = new RelayedSignals(scheduler.getOutbox(), environment);
         this.leadershipStartMs = environment.getMonotonicMs();
     }
 
@@ -59,7 +60,7 @@ final class SignalSender {
     }
 
     void sendUpstream(LocalAttempt local, Signal signal) {
-        openSignals.markAnswered(local);
+        relayedSignals.markAnswered(local);
         if (local.isOrigin()) {
             scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
         } else {
@@ -71,10 +72,11 @@ final class SignalSender {
     void sendDownstream(LocalAttempt local, Signal.Builder signal) {
         if (!local.isLast()) {
             Signal built = signal.build();
-            if (OpenSignals.isKept(built.getType())) {
-                openSignals.addSignal(local, built, environment.getMonotonicMs());
+            if (!local.isOrigin() && RelayedSignals.isKept(built.getType())) {
+                relayedSignals.sendSignal(local, built);
+            } else {
+                environment.sendSignal(local.getDownstreamDomain(), built);
             }
-            environment.sendSignal(local.getDownstreamDomain(), built);
         }
     }
 
@@ -112,9 +114,7 @@ final class SignalSender {
 
     void markConnected(String domainId) {
         connectedNeighbours.add(domainId);
-        openSignals
-                .listSignals(domainId, environment.getMonotonicMs())
-                .forEach(signal -> environment.sendSignal(domainId, signal));
+        scheduler.getOutbox().onNeighbourConnected(domainId);
     }
 
     void markDisconnected(String domainId) {

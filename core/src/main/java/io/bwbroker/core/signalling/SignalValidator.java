@@ -11,6 +11,7 @@ import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
@@ -28,7 +29,7 @@ public final class SignalValidator {
     /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
     static @Nullable String findProblem(String sender, LocalAttempt local, Signal signal) {
         boolean fromUpstream = switch (signal.getType()) {
-            case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE, RECOVER -> true;
+            case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE, RECOVER, SUPERSEDE -> true;
             default -> false;
         };
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
@@ -41,6 +42,11 @@ public final class SignalValidator {
         if (!areValidDisruptions(signal.getDisruptionsList())
                 || !areValidDisruptions(signal.getContext().getDisruptionsList())) {
             return "disruptions is out of range";
+        }
+        if (signal.hasContext()
+                && !signal.getContext().getSiblings().getPlannedLoadsList().stream()
+                        .allMatch(load -> signal.getType() != Signal.Type.HOLD && isValidLoad(load))) {
+            return "planned_loads is out of range";
         }
         int downstreamCount = local.getDownstreamCount();
         return switch (signal.getType()) {
@@ -63,6 +69,14 @@ public final class SignalValidator {
             case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
+    }
+
+    private static boolean isValidLoad(PlannedLoad load) {
+        return load.getMbps() > 0
+                && load.getMbps() <= Limits.MAX_MBPS
+                && isValidTime(load.getStartS())
+                && isValidTime(load.getEndS())
+                && load.getStartS() < load.getEndS();
     }
 
     private static boolean hasValidSize(AttemptContext context) {

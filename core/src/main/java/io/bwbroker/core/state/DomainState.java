@@ -34,7 +34,7 @@ public final class DomainState {
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final LoadTable loads;
     private final WitnessTable witnesses = new WitnessTable();
-    private final OpenReservations openReservations = new OpenReservations();
+    private final OpenReservations openReservations;
     private final RecordApplier applier;
     private ActiveConfig config;
 
@@ -43,6 +43,7 @@ public final class DomainState {
         this.domainId = domainId;
         this.configListener = configListener;
         this.loads = new LoadTable(store);
+        this.openReservations = new OpenReservations(store);
         this.applier = new RecordApplier(
                 this, header, loads, new LedgerWriter(header, witnesses), witnesses, openReservations, events);
         this.store = store;
@@ -56,7 +57,7 @@ public final class DomainState {
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
             witnesses.load(store);
-            openReservations.load(store);
+            openReservations.load();
             events.load(store);
             configListener.accept(storedConfig);
         }

@@ -89,7 +89,7 @@ final class LoadTable {
         applyTransition(logged.getLoad(), logged, transition, transaction);
         transaction.delete(Table.HOLD.createKey(seq));
         if (logged.getExtension().getOverlapsCount() > 0) {
-            overlaps.onHoldResolved(logged.toHold(), transaction);
+            overlaps.onHoldResolved(logged.toHold(), transition == Transition.COMMIT, transaction);
         }
         return logged;
     }

@@ -18,13 +18,22 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The reservations of this origin that are undecided, committing or releasing, by store key. */
+/**
+ * The reservations of this origin that are undecided or committing, by store key. Flow control bounds their number. Nothing bounds
+ * those that are releasing or that a recovery has returned, so only the store lists them.
+ */
 public final class OpenReservations {
     private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
-    /** For each reservation, the keys of the undecided requests that change it or its chain. Only a group has several. */
+    /** For each reservation, the keys of the open requests that change it or its chain. Only a group has several. */
     private final SetMultimap<ByteString, ByteString> undecidedChanges = LinkedHashMultimap.create();
 
-    /** Returns the keys of the reservations that no other request may change while {@code reservation} is undecided. */
+    private final KeyValueView store;
+
+    OpenReservations(KeyValueView store) {
+        this.store = store;
+    }
+
+    /** Returns the keys of the reservations that no other request may change while {@code reservation} is open. */
     public static List<ByteString> listChangedKeys(Reservation reservation) {
         ReservationRequest request = reservation.getRequest();
         if (!request.hasReplaces() && !request.hasExtendedRequestId()) {
@@ -45,12 +54,12 @@ public final class OpenReservations {
         return reservationsByKey.get(key);
     }
 
-    /** Returns the key of an undecided request that replaces or extends the reservation with {@code key}. */
+    /** Returns the key of an open request that replaces or extends the reservation with {@code key}. */
     public @Nullable ByteString findUndecidedChange(ByteString key) {
         return Iterables.getFirst(undecidedChanges.get(key), null);
     }
 
-    /** Returns the key of the undecided request that replaces {@code reservation}. */
+    /** Returns the key of the open request that replaces {@code reservation}. */
     public @Nullable ByteString findUndecidedReplacement(Reservation reservation) {
         String requestId = reservation.getRequestId();
         return undecidedChanges.get(StoreKeys.createReservationKey(reservation.getCustomer(), requestId)).stream()
@@ -62,7 +71,7 @@ public final class OpenReservations {
                 .orElse(null);
     }
 
-    void load(KeyValueView store) {
+    void load() {
         store.scan(
                 Table.OPEN_RESERVATION.getFirstKey(),
                 Table.OPEN_RESERVATION.getEndKey(),
@@ -77,23 +86,38 @@ public final class OpenReservations {
 
     /** Returns the reservation in its final phase. */
     Reservation complete(ByteString key, Transaction transaction) {
-        Reservation open = Objects.requireNonNull(find(key), "the completed reservation is not open");
+        // Format version 2 also completes the reservations of a recovery in this way.
+        Reservation open = Objects.requireNonNullElseGet(
+                find(key), () -> Objects.requireNonNull(store.get(key, Reservation.parser())));
         Reservation.Phase phase = open.getPhase() == Reservation.Phase.COMMITTING
                 ? Reservation.Phase.CONFIRMED
                 : Reservation.Phase.RELEASED;
         Reservation completed = open.toBuilder().setPhase(phase).build();
-        put(completed, transaction);
+        put(completed, find(key) == null, transaction);
         return completed;
     }
 
-    /** Stores {@code reservation} in any phase, and returns whether it was open. */
-    boolean put(Reservation reservation, Transaction transaction) {
+    /**
+     * Stores {@code reservation} in any phase, and returns whether it was open.
+     *
+     * @param mayBeRecovered whether a recovery returns the reservation now, or may have returned it as committing
+     */
+    boolean put(Reservation reservation, boolean mayBeRecovered, Transaction transaction) {
         ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
         ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
-        boolean open = switch (reservation.getPhase()) {
-            case UNDECIDED, COMMITTING, RELEASING -> true;
-            case CONFIRMED, RELEASED, REFUSED, UNRECOGNIZED -> false;
-        };
+        Reservation.Phase phase = reservation.getPhase();
+        boolean open = phase == Reservation.Phase.UNDECIDED
+                || (phase == Reservation.Phase.COMMITTING && !mayBeRecovered && find(key) != null);
+        if (phase == Reservation.Phase.RELEASING || (phase == Reservation.Phase.COMMITTING && !open)) {
+            transaction.put(
+                    Table.UNACKNOWLEDGED_RESERVATION.createKey(key),
+                    Reservation.newBuilder()
+                            .setCustomer(reservation.getCustomer())
+                            .setRequestId(reservation.getRequestId())
+                            .build());
+        } else if (phase == Reservation.Phase.RELEASED || mayBeRecovered) {
+            transaction.delete(Table.UNACKNOWLEDGED_RESERVATION.createKey(key));
+        }
         Reservation previous = setOpen(key, open ? reservation : null);
         transaction.onRollback(() -> setOpen(key, previous));
         if (previous != null) {
@@ -124,7 +148,7 @@ public final class OpenReservations {
                 undecidedChanges.remove(changedKey, key);
             }
         }
-        if (reservation != null && reservation.getPhase() == Reservation.Phase.UNDECIDED) {
+        if (reservation != null && reservation.getPhase() != Reservation.Phase.RELEASING) {
             for (ByteString changedKey : listChangedKeys(reservation)) {
                 undecidedChanges.put(changedKey, key);
             }

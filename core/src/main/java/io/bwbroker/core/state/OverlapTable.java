@@ -11,13 +11,15 @@ import io.bwbroker.proto.Overlap;
 import java.util.List;
 
 /**
- * The load that holds have borrowed from replaced allocations. It is subtracted from the total load for as long as both the hold
- * and the allocation exist, so a link counts it once.
+ * The load that replacements share with the allocations that they replace. A link counts it once from the replacement's hold until
+ * either side is freed, so the old allocation can outlast the commit of the new one.
  */
 public final class OverlapTable {
     private final LinkTable links;
     /** By the seq of the allocation, and then by that of the hold. */
-    private final TreeBasedTable<Long, Long, Overlap> overlaps = TreeBasedTable.create();
+    private final TreeBasedTable<Long, Long, Overlap> byAllocation = TreeBasedTable.create();
+    /** The same overlaps, by the seq of the hold first. */
+    private final TreeBasedTable<Long, Long, Overlap> byHold = TreeBasedTable.create();
 
     OverlapTable(LinkTable links) {
         this.links = links;
@@ -25,46 +27,70 @@ public final class OverlapTable {
 
     /** Returns what holds have borrowed from the allocation. */
     public List<Allocation> listLentLoads(long allocationSeq) {
-        return overlaps.row(allocationSeq).values().stream()
+        return listByAllocation(allocationSeq).stream()
                 .flatMap(overlap -> overlap.getLoadsList().stream())
                 .toList();
+    }
+
+    /** Returns a copy, the oldest hold first. */
+    public List<Overlap> listByAllocation(long allocationSeq) {
+        return List.copyOf(byAllocation.row(allocationSeq).values());
+    }
+
+    /** Returns a copy. */
+    public List<Overlap> listByHold(long holdSeq) {
+        return byHold.isEmpty() ? List.of() : List.copyOf(byHold.row(holdSeq).values());
     }
 
     /** Call {@link #subtractLoads} afterwards. */
     void load(KeyValueView store) {
         store.scan(Table.OVERLAP.getFirstKey(), Table.OVERLAP.getEndKey(), Overlap.parser(), overlap -> {
-            overlaps.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
+            indexOverlap(overlap);
             return true;
         });
     }
 
     /** Applies every overlap to calendars that have just been loaded. */
     void subtractLoads() {
-        overlaps.values().forEach(overlap -> addLoads(overlap, -1));
+        byAllocation.values().forEach(overlap -> addLoads(overlap, -1));
     }
 
     void onHoldPlaced(Hold hold, Transaction transaction) {
         for (int i = 0; i < hold.getOverlapsCount(); i++) {
-            Overlap overlap = hold.getOverlaps(i);
-            addOverlap(overlap);
-            transaction.onRollback(() -> removeOverlap(overlap));
-            transaction.insert(createKey(overlap), overlap);
+            insertOverlap(hold.getOverlaps(i), transaction);
         }
     }
 
-    void onHoldResolved(Hold hold, Transaction transaction) {
-        for (int i = 0; i < hold.getOverlapsCount(); i++) {
-            Overlap overlap = hold.getOverlaps(i);
-            if (overlaps.contains(overlap.getAllocationSeq(), overlap.getHoldSeq())) {
+    void onHoldResolved(Hold hold, boolean committed, Transaction transaction) {
+        if (hold.getOverlapsCount() > 0) {
+            for (Overlap overlap : listByHold(hold.getDecision().getSeq())) {
                 deleteOverlap(overlap, transaction);
+                if (committed) {
+                    insertOverlap(
+                            overlap.toBuilder()
+                                    .setCommittedAttempt(hold.getAttempt())
+                                    .build(),
+                            transaction);
+                }
             }
         }
     }
 
-    void onAllocationFreed(long allocationSeq, Transaction transaction) {
-        if (overlaps.containsRow(allocationSeq)) {
-            List.copyOf(overlaps.row(allocationSeq).values()).forEach(overlap -> deleteOverlap(overlap, transaction));
+    /** An allocation that is not {@code released} yet keeps its overlaps without their load, since they name its replacement. */
+    void onAllocationFreed(long seq, boolean released, Transaction transaction) {
+        listByHold(seq).forEach(overlap -> deleteOverlap(overlap, transaction));
+        for (Overlap overlap : listByAllocation(seq)) {
+            deleteOverlap(overlap, transaction);
+            if (!released) {
+                insertOverlap(overlap.toBuilder().clearLoads().build(), transaction);
+            }
         }
+    }
+
+    private void insertOverlap(Overlap overlap, Transaction transaction) {
+        addOverlap(overlap);
+        transaction.onRollback(() -> removeOverlap(overlap));
+        transaction.insert(createKey(overlap), overlap);
     }
 
     private void deleteOverlap(Overlap overlap, Transaction transaction) {
@@ -74,17 +100,24 @@ public final class OverlapTable {
     }
 
     private void addOverlap(Overlap overlap) {
-        overlaps.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
+        indexOverlap(overlap);
         addLoads(overlap, -1);
     }
 
+    private void indexOverlap(Overlap overlap) {
+        byAllocation.put(overlap.getAllocationSeq(), overlap.getHoldSeq(), overlap);
+        byHold.put(overlap.getHoldSeq(), overlap.getAllocationSeq(), overlap);
+    }
+
     private void removeOverlap(Overlap overlap) {
-        overlaps.remove(overlap.getAllocationSeq(), overlap.getHoldSeq());
+        byAllocation.remove(overlap.getAllocationSeq(), overlap.getHoldSeq());
+        byHold.remove(overlap.getHoldSeq(), overlap.getAllocationSeq());
         addLoads(overlap, 1);
     }
 
     private void addLoads(Overlap overlap, int sign) {
-        overlap.getLoadsList().forEach(load -> links.addLoad(load, sign, 0));
+        int committedSign = overlap.getCommittedAttempt().isEmpty() ? 0 : sign;
+        overlap.getLoadsList().forEach(load -> links.addLoad(load, sign, committedSign));
     }
 
     private static ByteString createKey(Overlap overlap) {

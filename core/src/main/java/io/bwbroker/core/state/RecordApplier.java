@@ -17,6 +17,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 
@@ -79,16 +80,30 @@ record RecordApplier(
                 transaction.put(
                         Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
                         record.getTermination());
-            case IMPAIRMENT, RECORD_NOT_SET -> {}
+            case IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
+        }
+        if (record.getConfirmation()) {
+            record.getRelatedReservationsList().stream()
+                    .filter(old -> old.getReplacementReported()
+                            && old.getReplacedBy()
+                                    .equals(record.getReservation().getRequestId()))
+                    .forEach(old -> events.addReservationEvent(
+                            old.toBuilder().setPhase(Reservation.Phase.RELEASED).build(), false, header, transaction));
         }
         if (record.hasReservation()) {
-            boolean wasOpen = openReservations.put(record.getReservation(), transaction);
-            if (wasOpen || record.hasAdoption() || record.getImpairment()) {
+            boolean wasOpen = openReservations.put(
+                    record.getReservation(), record.hasAdoption() || record.getConfirmation(), transaction);
+            if (wasOpen
+                    || record.hasAdoption()
+                    || record.getConfirmation()
+                    || record.getImpairment()
+                    || (record.getReservation().getPhase() == Reservation.Phase.RELEASED
+                            && !record.getReservation().getReplacementReported())) {
                 events.addReservationEvent(record.getReservation(), record.getImpairment(), header, transaction);
             }
         }
         for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
-            openReservations.put(record.getRelatedReservations(i), transaction);
+            openReservations.put(record.getRelatedReservations(i), false, transaction);
         }
     }
 
@@ -165,6 +180,7 @@ record RecordApplier(
 
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getSegment().getHold();
+        loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), /* released= */ true, transaction);
         if (!release.getSegment().getAllocationFreed()) {
             freeAllocation(hold, transaction);
         }
@@ -178,13 +194,14 @@ record RecordApplier(
     }
 
     private void applyFreedSegment(Segment segment, Transaction transaction) {
+        loads.overlaps.onAllocationFreed(segment.getHold().getDecision().getSeq(), /* released= */ false, transaction);
         freeAllocation(segment.getHold(), transaction);
         transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
     }
 
     private void freeAllocation(Hold hold, Transaction transaction) {
         loads.changeAllocation(hold.getAllocation(), Transition.RELEASE, transaction);
-        loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), transaction);
+
         events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
         transaction.delete(StoreKeys.createAllocationKey(
                 hold.getAllocation().getEndS(), hold.getDecision().getSeq()));

@@ -6,7 +6,7 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** The timers and the follow-up tasks of one term of leadership. */
+/** The timers, the follow-up tasks and the outbox of one term of leadership. */
 public final class Scheduler {
     private record Timer(long dueMs, long sequence, Runnable action) implements Comparable<Timer> {
         @Override
@@ -48,10 +48,15 @@ public final class Scheduler {
     private final LongSupplier monotonicClockMs;
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private final Outbox outbox = new Outbox(this);
     private long timerCount;
 
     public Scheduler(LongSupplier monotonicClockMs) {
         this.monotonicClockMs = monotonicClockMs;
+    }
+
+    public Outbox getOutbox() {
+        return outbox;
     }
 
     public long getMonotonicMs() {

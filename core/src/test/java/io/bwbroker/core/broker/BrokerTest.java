@@ -17,7 +17,6 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -99,7 +98,7 @@ class BrokerTest {
                 .setStartS(START_S + 600)
                 .setEndS(START_S + 1200)
                 .build();
-        federation.<OutageStatus>call(callback -> federation.getBroker("a").putOutage("operator", outage, callback));
+        federation.<Outage>call(callback -> federation.getBroker("a").putOutage("operator", outage, callback));
         assertThat(reserve("fourth", createRequest(50_000).setDestination("other-a"))
                         .getRefusal()
                         .getDetail())

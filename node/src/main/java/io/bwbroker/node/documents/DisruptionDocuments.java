@@ -7,7 +7,6 @@ import io.bwbroker.node.json.JsonReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import java.io.IOException;
@@ -42,11 +41,6 @@ public final class DisruptionDocuments {
         json.writeStringField("link", outage.getLink());
         Json.writeTime(json, "start", outage.getStartS());
         Json.writeTime(json, "end", outage.getEndS());
-    }
-
-    public static void writeOutageStatus(JsonGenerator json, OutageStatus status) throws IOException {
-        writeOutage(json, status.getOutage());
-        Json.writeObjects(json, "affected", status.getAffectedList(), RecordDocuments::writeAllocation);
     }
 
     public static void writeTermination(JsonGenerator json, Termination termination) throws IOException {

@@ -34,7 +34,7 @@ public final class ReservationDocuments {
     public static String getOutcome(Reservation reservation) {
         return switch (reservation.getPhase()) {
             case CONFIRMED, RELEASING, RELEASED -> reservation.getNeverConfirmed() ? PENDING : CONFIRMED;
-            case REFUSED -> REFUSED;
+            case REFUSED -> reservation.getNeverConfirmed() ? PENDING : REFUSED;
             case UNDECIDED, COMMITTING, UNRECOGNIZED -> PENDING;
         };
     }
@@ -71,6 +71,11 @@ public final class ReservationDocuments {
         json.writeStringField("request_id", reservation.getRequestId());
         json.writeStringField("outcome", getOutcome(reservation));
         Json.writeUnlessEmpty(json, "state", getState(reservation, nowS));
+        if (reservation.getNeverConfirmed()) {
+            json.writeBooleanField("written_off", true);
+        } else if (reservation.getPhase() == Phase.COMMITTING) {
+            json.writeBooleanField("uncertain", true);
+        }
         writeNegotiation(json, reservation);
         if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
             writeCredits(json, reservation);

@@ -69,7 +69,7 @@ public final class ApiServer implements AutoCloseable {
         new ConfigRoutes(domain, broker, worker).addTo(routes);
         new ReconciliationRoutes(localDomain, worker, listings).addTo(routes);
         new RecoveryRoutes(broker).addTo(routes);
-        new DisruptionRoutes(broker, worker).addTo(routes);
+        new DisruptionRoutes(broker, listings).addTo(routes);
         new EventRoutes(broker, stateLoop).addTo(routes);
         dispatcher = new Dispatcher(
                 threads,

@@ -7,17 +7,17 @@ import io.bwbroker.node.documents.DisruptionDocuments;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.Route;
 import io.bwbroker.node.http.RouteTable;
+import io.bwbroker.node.http.listing.Listings;
+import io.bwbroker.node.http.listing.OutageListing;
 import io.bwbroker.node.http.transport.Response;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import io.netty.handler.codec.http.HttpHeaderValues;
 
 /** The operator calls that affect committed reservations: outages, terminations and write-offs. */
-record DisruptionRoutes(BrokerService broker, Executor worker) {
+record DisruptionRoutes(BrokerService broker, Listings listings) {
     private static final String OUTAGE_PATTERN = "/v1/domain/outages/{id}";
 
     void addTo(RouteTable routes) {
@@ -40,14 +40,14 @@ record DisruptionRoutes(BrokerService broker, Executor worker) {
 
     private void putOutage(ApiCall call) {
         Outage outage = DisruptionDocuments.parseOutage(call.getParameter(), call.getBody());
-        call.<OutageStatus>callBroker(
+        call.<Outage>callBrokerInline(
                 callback -> broker.putOutage(call.getCredential().getId(), outage, callback),
                 status -> sendStatus(call, status));
     }
 
     private void getOutage(ApiCall call) {
         String id = call.getParameter();
-        call.<OutageStatus>callBroker(callback -> broker.getOutage(id, callback), status -> sendStatus(call, status));
+        call.<Outage>callBrokerInline(callback -> broker.getOutage(id, callback), status -> sendStatus(call, status));
     }
 
     private void withdrawOutage(ApiCall call) {
@@ -71,15 +71,11 @@ record DisruptionRoutes(BrokerService broker, Executor worker) {
         call.<WriteOffResult>callBroker(
                 callback -> broker.writeOff(call.getCredential().getId(), order.subject(), order.reason(), callback),
                 result -> call.respond(Response.createJson(
-                        200, json -> DisruptionDocuments.writeWriteOff(json, order.subject(), result))));
+                        result.getComplete() ? 200 : 202,
+                        json -> DisruptionDocuments.writeWriteOff(json, order.subject(), result))));
     }
 
-    /** The list may have thousands of elements, so it is written off the state thread. */
-    private void sendStatus(ApiCall call, OutageStatus status) {
-        call.await(
-                CompletableFuture.supplyAsync(
-                        () -> Response.createJson(200, json -> DisruptionDocuments.writeOutageStatus(json, status)),
-                        worker),
-                call::respond);
+    private void sendStatus(ApiCall call, Outage outage) {
+        listings.streamSnapshot(call, HttpHeaderValues.APPLICATION_JSON, history -> new OutageListing(history, outage));
     }
 }

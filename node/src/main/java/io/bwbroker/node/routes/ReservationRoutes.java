@@ -90,6 +90,10 @@ public final class ReservationRoutes {
     }
 
     private void sendGroup(ApiCall call, int status, GroupStatus group) {
+        if (group.getReservationsList().stream().anyMatch(Reservation::getNeverConfirmed)) {
+            sendWrittenOff(call);
+            return;
+        }
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
         call.respondJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
     }
@@ -153,8 +157,19 @@ public final class ReservationRoutes {
     }
 
     private void sendDocument(ApiCall call, int status, Reservation reservation) {
+        if (reservation.getNeverConfirmed()) {
+            sendWrittenOff(call);
+            return;
+        }
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
         call.respondJson(status, json -> ReservationDocuments.writeReservation(json, domain, reservation, nowS));
+    }
+
+    static void sendWrittenOff(ApiCall call) {
+        call.respond(
+                Response.createProblem(
+                        410,
+                        "a carrier on the path was written off before the outcome was established; nothing stays booked, and every charge is credited"));
     }
 
     private static String getCustomer(ApiCall call) {

@@ -50,6 +50,7 @@ public final class DomainModel {
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
     private final Set<String> admittedReservationIds = new HashSet<>();
     private final Set<String> refusedReservationIds = new HashSet<>();
+    private final List<Hold> overlappingHolds = new ArrayList<>();
     private final Set<ByteString> heldAttempts = new HashSet<>();
     private final Set<List<Object>> refusals = new HashSet<>();
     private final List<Event> events = new ArrayList<>();
@@ -79,7 +80,8 @@ public final class DomainModel {
                 checkCapacity(allocation.getLinksList());
             }
             case Segment segment -> putSegment(SegmentKeys.getAttempt(key), segment);
-            case Reservation reservation -> putReservation(reservation);
+            case Reservation reservation
+            when key.startsWith(Table.RESERVATION.getFirstKey()) -> putReservation(reservation);
             case LedgerEntry entry ->
                 (key.startsWith(Table.CHARGE.getFirstKey()) ? charges : credits)
                         .computeIfAbsent(entry.getReservationId(), _ -> new ArrayList<>())
@@ -139,6 +141,9 @@ public final class DomainModel {
                 hold.getDecision().getAttempt());
         holds.put(key, hold);
         heldAttempts.add(hold.getAttempt());
+        if (hold.getOverlapsCount() > 0) {
+            overlappingHolds.add(hold);
+        }
         Allocation allocation = hold.getAllocation();
         checkOverlaps(hold);
         checkCapacity(allocation.getLinksList());
@@ -253,12 +258,23 @@ public final class DomainModel {
     private void checkCapacity(List<String> linkIds) {
         for (String linkId : linkIds) {
             List<Allocation> load = Stream.concat(
-                            allocations.values().stream(),
+                            listCommittedLoad().stream(),
                             holds.values().stream().flatMap(this::listLoad))
                     .toList();
             long freeMbps = computeRemainingMbps(linkId, load, capacityValidFromS, Long.MAX_VALUE);
             verify(freeMbps >= 0, "%s has overbooked linkId=%s: freeMbps=%s", id, linkId, freeMbps);
         }
+    }
+
+    /** A committed replacement still shares its load with the old allocation, until either is freed. */
+    private List<Allocation> listCommittedLoad() {
+        List<Allocation> load = new ArrayList<>(allocations.values());
+        streamCommittedOverlappingHolds().forEach(hold -> listLoad(hold).skip(1).forEach(load::add));
+        return load;
+    }
+
+    private Stream<Hold> streamCommittedOverlappingHolds() {
+        return overlappingHolds.stream().filter(hold -> allocations.containsValue(hold.getAllocation()));
     }
 
     /** The load that a hold has borrowed counts once, so it is subtracted while its lender is allocated. */
@@ -287,7 +303,7 @@ public final class DomainModel {
                     hold);
             checkCovers(
                     findReplaced(lenderKey),
-                    holds.values().stream()
+                    Stream.concat(holds.values().stream(), streamCommittedOverlappingHolds())
                             .flatMap(other -> other.getOverlapsList().stream())
                             .filter(other -> other.getAttempt().equals(lenderKey)));
         }
@@ -326,7 +342,7 @@ public final class DomainModel {
 
     /** Returns the least capacity that committed reservations leave on a link of this domain in the interval. */
     public long computeUncommittedMbps(String linkId, long startS, long endS) {
-        return computeRemainingMbps(linkId, allocations.values(), startS, endS);
+        return computeRemainingMbps(linkId, listCommittedLoad(), startS, endS);
     }
 
     /** The remainder only falls where an allocation or a maintenance window starts, so it tries those instants. */
@@ -402,12 +418,6 @@ public final class DomainModel {
 
     boolean hasRefusalDecision(String reservationId) {
         return refusedReservationIds.contains(reservationId);
-    }
-
-    boolean hasUndecidedReplacement(String requestId) {
-        return reservations.values().stream()
-                .anyMatch(other -> other.getPhase() == Reservation.Phase.UNDECIDED
-                        && other.getRequest().getReplaces().equals(requestId));
     }
 
     /** Requires that the members of each group are all undecided, all refused or all decided. */

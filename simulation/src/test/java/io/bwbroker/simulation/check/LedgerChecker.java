@@ -41,7 +41,8 @@ final class LedgerChecker {
                                 + '/'
                                 + reservation.getRequest().getReplaces());
                 verify(
-                        old.getPhase() == Phase.RELEASED && old.getReplacedBy().equals(reservation.getRequestId()),
+                        (old.getPhase() == Phase.RELEASING || old.getPhase() == Phase.RELEASED)
+                                && old.getReplacedBy().equals(reservation.getRequestId()),
                         "%s is confirmed beside %s",
                         id,
                         old);
@@ -129,11 +130,7 @@ final class LedgerChecker {
         }
         List<String> expectedLinks = new ArrayList<>();
         Phase committedPhase = model.getDomain(originId).findReservation(id).getPhase();
-        // Rule 8 lets a domain commit a replacement, and so free this reservation, before the origin's decision is
-        // committed.
-        if (model.getDomain(originId).hasUndecidedReplacement(reservation.getRequestId())) {
-            return;
-        }
+
         // A carrier that terminates frees its part before the origin knows.
         if (committedPhase != Phase.RELEASED
                 && model.getDomains().stream().anyMatch(domain -> domain.hasTerminated(id))) {

@@ -36,6 +36,8 @@ public final class Outcomes {
         Reservation.Builder outcome = reservation.toBuilder()
                 .clearPhase()
                 .clearNeverConfirmed()
+                .clearLeftBehind()
+                .clearReplacementReported()
                 .clearReleasedAtS()
                 .clearReplacedBy()
                 .clearExtensions()

@@ -127,7 +127,13 @@ public final class RecoveryChecker implements Observer {
             federation.getScheduler().runForMs(1_000);
             verify(!view.getCounts().hasRecovery(), "%s is in %s", domain.getId(), recovery.getReply());
             verify(view.listHolds().isEmpty(), "%s has leaked the holds %s", domain.getId(), view.listHolds());
-            verify(view.getOpenReservationCount() == 0, "%s has unfinished reservations", domain.getId());
+            verify(
+                    view.getOpenReservationCount() == 0
+                            && new History(domain.getLeader().getDiskStore())
+                                    .listRows(Table.UNACKNOWLEDGED_RESERVATION, Reservation.parser())
+                                    .isEmpty(),
+                    "%s has unfinished reservations",
+                    domain.getId());
 
             loadRows(domain.getLeader().getDiskStore(), model.getDomain(domain.getId()));
             new History(domain.getLeader().getDiskStore())

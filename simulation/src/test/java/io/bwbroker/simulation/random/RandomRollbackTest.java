@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
@@ -237,7 +236,7 @@ class RandomRollbackTest {
                         .setStartS(startS)
                         .setEndS(startS + 1_200)
                         .build();
-                checker.<OutageStatus>callLeader(
+                checker.<Outage>callLeader(
                         link.getA(), (node, callback) -> node.getBroker().putOutage("operator", outage, callback));
             } else {
                 checker.<Boolean>callLeader(

@@ -7,7 +7,6 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -166,7 +165,7 @@ final class RandomWorkload {
                     .build();
             callNodes(
                     link.getA(),
-                    node -> client.<OutageStatus>callBroker(
+                    node -> client.<Outage>callBroker(
                             node, "putOutage", (broker, callback) -> broker.putOutage("operator", outage, callback)));
         }
     }

@@ -3,19 +3,22 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
@@ -53,7 +56,7 @@ class DisruptionTest {
                 book(request().setPath(Path.newBuilder().addLinks("l0").addLinks("l1")));
         scenario.runForMs(1_234_000);
 
-        assertThat(putOutage("d2", "l1", 1_300, 7_200).getAffectedList())
+        assertThat(putOutage("d2", "l1", 1_300, 7_200))
                 .extracting(Allocation::getReservationId)
                 .containsExactly("d0/jelvane/old");
         scenario.runForMs(500);
@@ -116,7 +119,7 @@ class DisruptionTest {
         bookFeeds(feedCount);
 
         scenario.dropTypes(Signal.Type.HELD);
-        assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedCount()).isEqualTo(feedCount);
+        assertThat(putOutage("d2", "l1", 0, 7_200)).hasSize(feedCount);
         scenario.runForMs(500);
         assertThat(listEventTypes()).filteredOn(Event.Type.IMPAIRED::equals).hasSize(feedCount);
         assertThat(scenario.listSent("d0", "d1", Signal.Type.HOLD).stream()
@@ -177,7 +180,7 @@ class DisruptionTest {
         start();
         scenario.dropTypes(Signal.Type.HELD);
         scenario.reserve("old", request());
-        assertThat(putOutage("d2", "l1", 0, 7_200).getAffectedList()).isEmpty();
+        assertThat(putOutage("d2", "l1", 0, 7_200)).isEmpty();
 
         finish(Phase.CONFIRMED);
         assertThat(listEventTypes()).contains(Event.Type.IMPAIRED);
@@ -395,21 +398,31 @@ class DisruptionTest {
         return Scenario.createRequest("d0", "d2", 6_000).toBuilder().setStartS(EPOCH_S);
     }
 
-    private OutageStatus putOutage(String domainId, String linkId, long startS, long endS) {
+    private List<Allocation> putOutage(String domainId, String linkId, long startS, long endS) {
         Outage outage = Outage.newBuilder()
                 .setId("cut")
                 .setLink(linkId)
                 .setStartS(EPOCH_S + startS)
                 .setEndS(EPOCH_S + endS)
                 .build();
-        return this.<OutageStatus>call(domainId, (broker, callback) -> broker.putOutage("operator", outage, callback))
+        this.<Outage>call(domainId, (broker, callback) -> broker.putOutage("operator", outage, callback))
                 .getValue();
+        return new History(scenario.getLeader(domainId).getDiskStore())
+                        .listLiveHolds(
+                                ByteString.EMPTY,
+                                outage.getStartS(),
+                                hold -> Disruptions.isAffected(hold.getAllocation(), outage),
+                                1_000)
+                        .rows()
+                        .stream()
+                        .map(Hold::getAllocation)
+                        .toList();
     }
 
     private ClientCall<Termination> terminate(String domainId) {
         ClientCall<Termination> call = call(
                 domainId, (broker, callback) -> broker.terminate("operator", "d0/jelvane/old", "unpaid", callback));
-        scenario.runForMs(3_100);
+        scenario.runForMs(5_200);
         return call;
     }
 

@@ -7,7 +7,6 @@ import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.OutageStatus;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.RefundTier;
@@ -181,7 +180,7 @@ class RestoreTest {
                 .setStartS(Scheduler.EPOCH_MS / 1000 + 600)
                 .setEndS(Scheduler.EPOCH_MS / 1000 + 1_200)
                 .build();
-        scenario.await(scenario.checker.<OutageStatus>callLeader(
+        scenario.await(scenario.checker.<Outage>callLeader(
                         "d3", (node, callback) -> node.getBroker().putOutage("operator", outage, callback)))
                 .getValue();
         Snapshot backup = scenario.createSnapshot("d3");
@@ -199,7 +198,10 @@ class RestoreTest {
     @Test
     void recoversTerminationThatPrecededReplacement() {
         scenario.reserve("old", 8_000);
-        scenario.dropSignals("d1", "d0", Signal.Type.HELD);
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d0", Signal.Type.HELD)
+                        || envelope.matches("d1", "d0", Signal.Type.DISRUPTED));
         ClientCall<Reservation> replacement = scenario.checker.reserve(
                 "d0",
                 "new",
@@ -211,7 +213,7 @@ class RestoreTest {
         scenario.runForMs(1_500);
         scenario.checker.<Termination>callLeader(
                 "d3", (node, callback) -> node.getBroker().terminate("operator", "d0/jelvane/old", "unpaid", callback));
-        scenario.runForMs(500);
+        scenario.runForMs(1_700);
         scenario.deliverAllSignals();
         assertThat(scenario.await(replacement).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
 

@@ -1,8 +1,10 @@
 package io.bwbroker.core.model.ledger;
 
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.Comparator;
 import java.util.List;
@@ -29,8 +31,21 @@ public final class Disruptions {
                 && disruption.getDomain().equals(domainId);
     }
 
+    /** Returns whether {@code refusal} is the tombstone of a written-off hold. */
+    public static boolean isWriteOff(Refusal refusal) {
+        return refusal.getReason() == Refusal.Reason.TIMEOUT
+                && refusal.getRule().equals(Limits.WRITE_OFF_RULE);
+    }
+
     public static boolean overlaps(Disruption disruption, long startS, long endS) {
         return Math.max(startS, disruption.getStartS()) < Math.min(endS, disruption.getEndS());
+    }
+
+    /** It goes by the declared end, because a withdrawal concerns everyone who was told. */
+    public static boolean isAffected(Allocation allocation, Outage outage) {
+        return allocation.getStartS() < outage.getEndS()
+                && allocation.getEndS() > outage.getStartS()
+                && allocation.getLinksList().contains(outage.getLink());
     }
 
     /** Returns when {@code outage} ends, or has ended by its withdrawal. */

@@ -43,8 +43,10 @@ public final class StoreKeys {
         HEADER('m'),
         /** {@code Event} of the operators, by seq. */
         DOMAIN_EVENT('n', Layout.SEQUENCE),
-        /** {@code Reservation} by customer and request ID, while it is undecided, committing or releasing. */
+        /** {@code Reservation} by customer and request ID, while it is undecided or committing, and so in memory. */
         OPEN_RESERVATION('o'),
+        /** {@code Reservation} with only its customer and request ID, while it is releasing, or recovered and committing. */
+        UNACKNOWLEDGED_RESERVATION('O'),
         /** {@code Hold} by seq, from its release until its credit. */
         PENDING_CREDIT('p'),
         /** {@code Reservation} by customer and request ID. */

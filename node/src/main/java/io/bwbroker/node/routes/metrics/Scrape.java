@@ -105,7 +105,7 @@ public final class Scrape {
                 .addGauges("oldest_hold_age_seconds", "Age of the oldest hold, or 0.")
                 .addSample(oldestAgeMs / 1e3);
         exposition
-                .addGauges("open_reservations", "Undecided, committing or releasing reservations of this origin.")
+                .addGauges("open_reservations", "Undecided or committing reservations of this origin.")
                 .addSample(openReservationCount);
         exposition
                 .addCounters("decisions", "Decision records of the domain.")

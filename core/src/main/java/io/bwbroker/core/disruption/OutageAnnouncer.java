@@ -1,0 +1,132 @@
+package io.bwbroker.core.disruption;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Outage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Has the origins of the affected reservations told about outages and their withdrawals, in a few sweeps at a time. */
+final class OutageAnnouncer {
+    /** So that a small outage need not wait for a large one. */
+    private static final int MAX_RUNNING_COUNT = 4;
+
+    private static final int MAX_OUTAGES_PER_SWEEP = 16;
+
+    /** An empty {@code originId} stands for every origin. */
+    private record Task(Outage outage, String originId) {
+        boolean concerns(Hold hold) {
+            return Disruptions.isAffected(hold.getAllocation(), outage)
+                    && (originId.isEmpty()
+                            || hold.getAllocation().getReservationId().startsWith(originId + '/'));
+        }
+    }
+
+    /** One sweep over the live allocations, for several outages. */
+    private final class Announcement {
+        private final List<Task> tasks;
+        private final Sweep<Hold> sweep = new Sweep<>(reader, this::startPass, this::sendNotices);
+
+        Announcement(List<Task> tasks) {
+            this.tasks = tasks;
+            sweep.setCompletionListener(() -> tasks.stream()
+                    .filter(task -> task.originId.isEmpty())
+                    .forEach(task -> completionListener.accept(task.outage)));
+        }
+
+        /** A hold that is there now may commit later, and no other can be placed. */
+        private Sweep.PageReader<Hold> startPass() {
+            List<Task> all = tasks;
+            Predicate<Hold> filter = hold -> all.stream().anyMatch(task -> task.concerns(hold));
+            state.getHolds().getHolds().stream().filter(filter).toList().forEach(this::sendNotices);
+            long startS = all.stream()
+                    .mapToLong(task -> task.outage.getStartS())
+                    .min()
+                    .orElseThrow();
+            int maxCount = Math.ceilDiv(Sweep.PAGE_SIZE, all.size());
+            return (history, cursor) -> history.listLiveHolds(cursor, startS, filter, maxCount);
+        }
+
+        private void sendNotices(Hold hold) {
+            List<Task> current =
+                    tasks.stream().filter(OutageAnnouncer.this::isCurrent).toList();
+            if (current.isEmpty()) {
+                sweep.cancel();
+            }
+            for (Task task : current) {
+                if (task.concerns(hold)) {
+                    LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId());
+                    notices.new Notice(local, createDisruption(task.outage), sweep).start();
+                }
+            }
+        }
+    }
+
+    private final DomainState state;
+    private final StoreReader reader;
+    private final NoticeSender notices;
+    private final Consumer<Outage> completionListener;
+    private final Set<Task> waitingTasks = new LinkedHashSet<>();
+    private int runningCount;
+
+    /** {@code completionListener} receives each outage once every origin has recorded it. */
+    OutageAnnouncer(DomainState state, StoreReader reader, NoticeSender notices, Consumer<Outage> completionListener) {
+        this.state = state;
+        this.reader = reader;
+        this.notices = notices;
+        this.completionListener = completionListener;
+    }
+
+    /** An empty {@code originId} stands for every origin. */
+    void announce(List<Outage> outages, String originId) {
+        outages.forEach(outage -> waitingTasks.add(new Task(outage, originId)));
+        startWaitingTasks();
+    }
+
+    /** Outages that are in force go first, and withdrawn ones leave them a sweep. */
+    private void startWaitingTasks() {
+        waitingTasks.removeIf(task -> !isCurrent(task));
+        while (!waitingTasks.isEmpty()) {
+            boolean withdrawn = waitingTasks.stream().allMatch(task -> task.outage.hasWithdrawnAtS());
+            if (runningCount >= MAX_RUNNING_COUNT - (withdrawn ? 1 : 0)) {
+                return;
+            }
+            List<Task> tasks = waitingTasks.stream()
+                    .filter(task -> task.outage.hasWithdrawnAtS() == withdrawn)
+                    .limit(MAX_OUTAGES_PER_SWEEP)
+                    .toList();
+            tasks.forEach(waitingTasks::remove);
+            runningCount++;
+            Sweep<Hold> sweep = new Announcement(tasks).sweep;
+            sweep.start();
+            sweep.runWhenIdle(() -> {
+                runningCount--;
+                startWaitingTasks();
+            });
+        }
+    }
+
+    /** A withdrawal makes the notices of the declaration obsolete. */
+    private boolean isCurrent(Task task) {
+        return task.outage.hasWithdrawnAtS()
+                || state.getConfig().getMessage().getOutagesList().contains(task.outage);
+    }
+
+    private Disruption createDisruption(Outage outage) {
+        return Disruption.newBuilder()
+                .setDomain(state.getDomainId())
+                .setLink(outage.getLink())
+                .setSerial(outage.getSerial())
+                .setStartS(outage.getStartS())
+                .setEndS(Disruptions.getEndS(outage))
+                .build();
+    }
+}

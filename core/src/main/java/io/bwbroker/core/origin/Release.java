@@ -1,0 +1,135 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Outbox;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.Signal;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a {@code RELEASING} reservation to {@code RELEASED}. Listeners are notified then, and also when it stalls. */
+final class Release extends Operation {
+    private final class ReleaseSignal extends Outbox.AttemptEntry {
+        ReleaseSignal() {
+            super(coordinator.parseAttempt(reservation));
+        }
+
+        @Override
+        protected void send() {
+            coordinator
+                    .getParticipant()
+                    .release(local, coordinator.getRelations().createRecord(reservation));
+        }
+
+        @Override
+        protected void onStalled() {
+            coordinator.getSupersessions().start(reservation);
+            coordinator.getLog().runWhenAllDurable(() -> notifyListeners(reservation));
+        }
+
+        @Override
+        protected @Nullable Sweep<?> getSource() {
+            return hasListeners() ? null : coordinator.getResumer().getSweep();
+        }
+
+        @Override
+        protected void onEvicted() {
+            coordinator.unregisterAttempt(local);
+            coordinator.removeRelease(key);
+        }
+    }
+
+    private final Coordinator coordinator;
+    private final ByteString key;
+    private final Reservation reservation;
+    private final ReleaseSignal signal;
+    private final boolean inherited;
+    private boolean finished;
+
+    /** {@code inherited} means that the release has begun earlier. */
+    Release(Coordinator coordinator, ByteString key, Reservation reservation, boolean inherited) {
+        this.coordinator = coordinator;
+        this.key = key;
+        this.reservation = reservation;
+        this.inherited = inherited;
+        this.signal = new ReleaseSignal();
+    }
+
+    void start() {
+        coordinator.registerAttempt(signal.local, this);
+        coordinator.getScheduler().getOutbox().add(signal);
+    }
+
+    boolean isProgressing() {
+        return !finished && !signal.hasStalled();
+    }
+
+    /** Returns whether a client may expect it to be released: by a state that a rollback has lost, or by its replacement. */
+    boolean mayBeReleased() {
+        return (inherited || !reservation.getReplacedBy().isEmpty()) && isProgressing();
+    }
+
+    @Override
+    void onSignal(Signal answer) {
+        if (answer.getType() == Signal.Type.UNREACHABLE && getSegment().getCreditPending()) {
+            signal.markStalled();
+        } else if (answer.getType() == Signal.Type.RELEASED) {
+            signal.complete();
+            coordinator.unregisterAttempt(signal.local);
+            LeaderLog log = coordinator.getLog();
+            Reservation released = addCredits(Objects.requireNonNull(log.findReservation(key)), getSegment())
+                    .setPhase(Reservation.Phase.RELEASED)
+                    .build();
+            log.append(LogRecord.newBuilder().setReservation(released)).runWhenDurable(() -> {
+                finished = true;
+                coordinator.removeRelease(key);
+                notifyListeners(released);
+            });
+        }
+    }
+
+    private Segment getSegment() {
+        return Objects.requireNonNull(coordinator.getLog().findSegment(signal.local));
+    }
+
+    /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
+    static Reservation.Builder begin(LeaderLog log, Reservation confirmed, long releasedAtS) {
+        Segment segment = Objects.requireNonNull(log.findSegment(confirmed.getAttempt()));
+        List<Offer> offers = Lists.newArrayList(
+                Iterables.concat(List.of(segment.getHold().getOffer()), segment.getDownstreamOffersList()));
+        Segment released = segment.toBuilder()
+                .setReleasedAtS(releasedAtS)
+                .addAllDisruptions(confirmed.getDisruptionsList())
+                .build();
+        return addCredits(confirmed, Billing.addDisruptionCredits(released, offers, releasedAtS))
+                .setPhase(Reservation.Phase.RELEASING)
+                .setReleasedAtS(releasedAtS);
+    }
+
+    /** Sets each hop's credit from the release times in the origin's {@code segment}. */
+    static Reservation.Builder addCredits(Reservation reservation, Segment segment) {
+        Reservation.Builder credited = reservation.toBuilder();
+        Set<Disruption> disruptions = new LinkedHashSet<>(segment.getDisruptionsList());
+        if (disruptions.size() > reservation.getDisruptionsCount()) {
+            // A recovery has returned them with the release.
+            credited.clearDisruptions().addAllDisruptions(disruptions);
+        }
+        long[] refundsMicros = Billing.computeRefundsMicros(segment);
+        for (int i = 0; i < refundsMicros.length; i++) {
+            credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);
+        }
+        return credited;
+    }
+}

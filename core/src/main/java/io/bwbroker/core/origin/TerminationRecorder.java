@@ -1,0 +1,84 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Applies a carrier's termination or write-off at the origin, which puts it in one order with the reservation's replacements. */
+record TerminationRecorder(Coordinator coordinator) {
+    /** {@code reservation} is undecided, or {@code local} is its attempt. {@code answer} is as in {@link DisruptionRecorder#recordDisruption}. */
+    void recordTermination(
+            LocalAttempt local, Reservation reservation, Disruption termination, Consumer<String> answer) {
+        switch (reservation.getPhase()) {
+            case UNDECIDED, COMMITTING -> writeOffTransaction(local, reservation, termination);
+            case CONFIRMED -> {
+                if (refuseReplacement(reservation, termination)) {
+                    long nowS = coordinator.getEnvironment().getDomainTimeMs() / 1000;
+                    Reservation terminated =
+                            reservation.toBuilder().addDisruptions(termination).build();
+                    coordinator
+                            .startRelease(Release.begin(coordinator.getLog(), terminated, nowS)
+                                    .build())
+                            .addContinuation(() -> answerIfEnded(reservation, answer));
+                }
+            }
+            default -> answerIfEnded(reservation, answer);
+        }
+        if (Disruptions.isWriteOff(termination, local.getDomain(), local.getDownstreamDomain())) {
+            coordinator.getResumer().resumeDecided(getCurrent(reservation));
+            coordinator.getParticipant().presumeReleased(local);
+        }
+    }
+
+    /** A plain termination waits for the confirmation. Another domain's write-off of a hold arrives as that domain's vote. */
+    private void writeOffTransaction(LocalAttempt local, Reservation reservation, Disruption termination) {
+        coordinator.getResumer().resumeDecided(reservation);
+        Transaction.Member member = coordinator.findMember(Relations.createKey(reservation));
+        boolean ends = reservation.getPhase() == Reservation.Phase.COMMITTING
+                || (termination.getDomain().equals(local.getDomain())
+                        && coordinator.getParticipant().findHold(local) != null);
+        if (member != null && ends && !termination.getWrittenOffDomain().isEmpty()) {
+            member.getTransaction().writeOff(member, termination);
+        }
+    }
+
+    /** Refuses an undecided replacement of {@code reservation}. Returns false if one is decided, and so comes first. */
+    private boolean refuseReplacement(Reservation reservation, Disruption termination) {
+        ByteString key = coordinator.getState().findUndecidedReplacement(reservation);
+        Transaction.Member replacement = key == null ? null : coordinator.findMember(key);
+        if (replacement == null) {
+            return true;
+        }
+        boolean undecided = !replacement.getTransaction().isDecided();
+        if (undecided) {
+            replacement
+                    .getTransaction()
+                    .refuseByOrigin(
+                            replacement,
+                            Refusal.Reason.POLICY,
+                            "already_replaced",
+                            termination.getDomain() + " terminated the reservation " + reservation.getRequestId()
+                                    + " first");
+        }
+        return undecided;
+    }
+
+    private void answerIfEnded(Reservation earlier, Consumer<String> answer) {
+        Reservation reservation = getCurrent(earlier);
+        if (reservation.getPhase() == Reservation.Phase.RELEASED
+                || !reservation.getReplacedBy().isEmpty()) {
+            answer.accept(reservation.getReplacedBy());
+        } else {
+            coordinator.getResumer().resumeDecided(reservation);
+        }
+    }
+
+    private Reservation getCurrent(Reservation earlier) {
+        return Objects.requireNonNull(coordinator.getLog().findReservation(Relations.createKey(earlier)));
+    }
+}

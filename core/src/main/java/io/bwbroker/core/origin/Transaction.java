@@ -1,0 +1,447 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reservations to confirm together or not at all, and reservations to release once those are committed everywhere. A plain setup, a
+ * group, a replacement and a reroute differ only in their members. Each step is one log entry, so a new leader continues from the
+ * phase that the members share. The rule numbers are those of docs/protocol.md.
+ */
+final class Transaction {
+    /** Every domain of {@code local} has voted {@code HELD}. {@code accepted} is the reservation with that route and its prices. */
+    record Vote(LocalAttempt local, List<Offer> offers, Reservation.Builder accepted) {}
+
+    /** One reservation of the transaction, and the calls that wait for its outcome. */
+    final class Member extends Operation {
+        final ByteString key;
+        /** As of the transaction's latest record. */
+        Reservation reservation;
+
+        @Nullable
+        Vote vote;
+        /** {@code RECOVER} or {@code COMMIT}. */
+        private @Nullable OpenSignal signal;
+
+        private Member(Reservation reservation) {
+            this.key = Relations.createKey(reservation);
+            this.reservation = reservation;
+        }
+
+        Transaction getTransaction() {
+            return Transaction.this;
+        }
+
+        boolean awaitsReleases() {
+            return reservation.getPhase() == Phase.CONFIRMED || reservation.getPhase() == Phase.RELEASING;
+        }
+
+        /** Rule 6: a new leader cannot tell whether its predecessor has answered "confirmed". */
+        boolean mayBeConfirmed() {
+            return inherited && reservation.getPhase() == Phase.COMMITTING;
+        }
+
+        @Override
+        void onSignal(Signal answer) {
+            if (reservation.getPhase() == Phase.UNDECIDED) {
+                onInheritedVote(this, answer);
+            } else if (answer.getType() == Signal.Type.COMMITTED) {
+                Objects.requireNonNull(signal).complete();
+                closeSignal();
+                if (++committedCount == members.size()) {
+                    confirm();
+                }
+            }
+        }
+
+        private void openSignal(LocalAttempt local, Signal.Type type) {
+            coordinator.registerAttempt(local, this);
+            signal = new OpenSignal(coordinator, local, type);
+        }
+
+        private void closeSignal() {
+            if (signal != null) {
+                signal.close();
+                signal = null;
+            }
+        }
+    }
+
+    private final class SingleSetup extends Setup {
+        SingleSetup(Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
+            super(
+                    Transaction.this.coordinator,
+                    reservation,
+                    search,
+                    permit,
+                    new Deadline(Transaction.this.coordinator));
+        }
+
+        @Override
+        void finishHeld(Vote vote) {
+            members.getFirst().vote = vote;
+            decide();
+        }
+
+        @Override
+        void finishRefused(Reservation refused, boolean byOrigin) {
+            refuse(members.getFirst(), refused, byOrigin);
+        }
+    }
+
+    private final Coordinator coordinator;
+    private final LeaderLog log;
+    /** Null for a single request. */
+    private final @Nullable Group group;
+
+    private final List<Member> members;
+    private final long startMs;
+    private RequestQueue.@Nullable Permit permit;
+    /** Ends the first phase and aborts its holds. */
+    private Runnable abortAction = () -> {};
+
+    private boolean inherited;
+    private int committedCount;
+
+    /** {@code reservations} are in the log, all undecided or all committing. */
+    Transaction(Coordinator coordinator, @Nullable Group group, List<Reservation> reservations) {
+        this.coordinator = coordinator;
+        this.log = coordinator.getLog();
+        this.group = group;
+        this.startMs = coordinator.getMonotonicMs();
+        this.members = new ArrayList<>(reservations.size());
+        for (int i = 0; i < reservations.size(); i++) {
+            members.add(new Member(reservations.get(i)));
+            coordinator.addMember(members.get(i));
+        }
+    }
+
+    List<Member> getMembers() {
+        return members;
+    }
+
+    long getStartMs() {
+        return startMs;
+    }
+
+    boolean isDecided() {
+        return members.getFirst().reservation.getPhase() != Phase.UNDECIDED;
+    }
+
+    /** Starts the first phase. No member has a hold. */
+    void negotiate(RequestQueue.Permit newPermit) {
+        permit = newPermit;
+        if (group != null) {
+            GroupSetup setup = new GroupSetup(coordinator, this, newPermit);
+            abortAction = setup::abortHolds;
+            setup.advance();
+            return;
+        }
+        Member member = members.getFirst();
+        Setup setup;
+        try {
+            setup = new SingleSetup(
+                    member.reservation, coordinator.getResolver().createRouteSearch(member.reservation), newPermit);
+        } catch (InvalidInputException e) {
+            // The directory has changed since the request was accepted.
+            refuseByOrigin(member, Refusal.Reason.NO_ROUTE, "", String.valueOf(e.getMessage()));
+            return;
+        }
+        abortAction = setup::cancel;
+        coordinator.startNegotiation(setup);
+    }
+
+    /** As {@link #negotiate}, for requests that an earlier leader has accepted. They get a new deadline. */
+    void renegotiate() {
+        long timeMs = coordinator.getEnvironment().getDomainTimeMs();
+        Member first = members.getFirst();
+        // The other domains compare the arrival time with their clocks. A group takes a new one anyway.
+        if (Math.abs(timeMs - first.reservation.getArrivalMs()) > ClockGuard.MAX_SIGNAL_DELAY_S * 1000) {
+            first.reservation =
+                    first.reservation.toBuilder().setArrivalMs(timeMs).build();
+            log.append(LogRecord.newBuilder().setReservation(first.reservation));
+        }
+        negotiate(coordinator.getFlowControl().admitRecordedSetups(first.reservation, members.size()));
+    }
+
+    /**
+     * Rule 8: collects the votes on the attempt of a single request again. An earlier leader may have sent its {@code COMMIT}, so it
+     * has no deadline, and is aborted only if no leader can have committed it.
+     */
+    void inheritAttempt(LocalAttempt local) {
+        Member member = members.getFirst();
+        abortAction = () -> {
+            member.closeSignal();
+            coordinator.getParticipant().sendFromOrigin(local, Signal.Type.ABORT);
+        };
+        member.openSignal(local, Signal.Type.RECOVER);
+    }
+
+    void inheritDecision() {
+        inherited = true;
+        for (Member member : members) {
+            member.openSignal(coordinator.parseAttempt(member.reservation), Signal.Type.COMMIT);
+        }
+    }
+
+    private void onInheritedVote(Member member, Signal answer) {
+        LocalAttempt local = Objects.requireNonNull(member.signal).local;
+        List<Offer> offers = answer.getOffersList();
+        if (answer.getType() == Signal.Type.HELD && Offers.isWithinPriceLimit(member.reservation, offers)) {
+            Reservation.Builder routed = member.reservation.toBuilder()
+                    .clearPath()
+                    .addAllPath(local.attempt().getLinksList());
+            member.closeSignal();
+            member.vote = new Vote(
+                    local, offers, Offers.addPrices(routed, local.attempt().getDomainsList(), offers));
+            decide();
+        } else if (answer.getType() == Signal.Type.REFUSED && Disruptions.isWriteOff(answer.getRefusal())) {
+            // The domains beyond the write-off may have charged for this attempt, so no other one may follow.
+            writeOffUndecided(member);
+        } else if (answer.getType() == Signal.Type.HELD || answer.getType() == Signal.Type.REFUSED) {
+            abortAction.run();
+            renegotiate();
+        }
+    }
+
+    /** Appends the decision and sends {@code COMMIT}. Every member has its vote. */
+    void decide() {
+        if (group == null) {
+            appendDecision(members.getFirst());
+        } else {
+            Group.Builder decided = group.toBuilder();
+            members.forEach(member ->
+                    decided.addDecidedSequences(getVote(member).local.attempt().getSequence()));
+            long byteCount = estimateEntryBytes(decided.build());
+            if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
+                refuseByOrigin(
+                        members.getFirst(),
+                        Refusal.Reason.POLICY,
+                        "",
+                        "the group needs " + byteCount + " bytes in one log entry; split it");
+                return;
+            }
+            log.appendAtomically(() -> {
+                log.append(LogRecord.newBuilder().setGroup(decided));
+                members.forEach(this::appendDecision);
+            });
+        }
+        if (permit != null
+                && (group != null || getVote(members.getFirst()).local.isLast())) {
+            // Only the origin's own log can push back.
+            log.runWhenAllDurable(permit::release);
+        } else if (permit != null) {
+            permit.release();
+        }
+    }
+
+    private void appendDecision(Member member) {
+        Vote vote = getVote(member);
+        member.reservation = vote.accepted
+                .setPhase(Phase.COMMITTING)
+                .setAttempt(vote.local.key())
+                .build();
+        coordinator
+                .getParticipant()
+                .decideAttempt(vote.local, vote.offers, LogRecord.newBuilder().setReservation(member.reservation));
+        member.openSignal(vote.local, Signal.Type.COMMIT);
+    }
+
+    /** Returns a bound for the entry of the decision, and for that of the confirmation. */
+    private long estimateEntryBytes(Group decided) {
+        // Each receipt lists the sequences, as offsets of at most 4 bytes.
+        long byteCount = decided.getSerializedSize() + 4L * decided.getDecidedSequencesCount() * members.size();
+        for (Member member : members) {
+            Vote vote = getVote(member);
+            Reservation confirmed =
+                    vote.accepted.clone().setPhase(Phase.CONFIRMED).build();
+            // The commit record repeats the offers, and its receipt the request.
+            byteCount += 2L
+                            * coordinator
+                                    .getRelations()
+                                    .createRecord(confirmed)
+                                    .build()
+                                    .getSerializedSize()
+                    + 2L * vote.local.key().size()
+                    + vote.offers.stream().mapToInt(Offer::getSerializedSize).sum();
+        }
+        return byteCount;
+    }
+
+    private void confirm() {
+        Member first = members.getFirst();
+        if (group == null
+                && !Relations.isRelated(first.reservation)
+                && coordinator.getState().findOpenReservation(first.key) != null) {
+            first.reservation = getCurrent(first).setPhase(Phase.CONFIRMED).build();
+            log.append(RecordCodec.encodeCompletion(first.key));
+            // Every domain has durably committed, so the answer need not wait for this record.
+            finish();
+            return;
+        }
+        log.appendAtomically(() -> {
+            // A root is confirmed before the extensions that it lists.
+            members.stream()
+                    .sorted(Comparator.comparing(
+                            member -> !member.reservation.getRootRequestId().isEmpty()))
+                    .forEach(member -> log.append(coordinator
+                            .getRelations()
+                            .createRecord(
+                                    getCurrent(member).setPhase(Phase.CONFIRMED).build())
+                            .setConfirmation(true)));
+            members.forEach(member -> member.reservation = getCurrent(member).build());
+            finishAfterReleases(listReleasedReservations());
+        });
+    }
+
+    /** Returns those that the members replace and that the group names, as {@code RELEASING}, unless they are released. */
+    private List<Reservation> listReleasedReservations() {
+        String customer = members.getFirst().reservation.getCustomer();
+        long nowS = coordinator.getEnvironment().getDomainTimeMs() / 1000;
+        return Stream.concat(
+                        members.stream()
+                                .map(member -> member.reservation.getRequest().getReplaces())
+                                .filter(id -> !id.isEmpty()),
+                        group == null ? Stream.empty() : group.getReleasedRequestIdsList().stream())
+                .flatMap(id -> Stream.ofNullable(log.findReservation(StoreKeys.createReservationKey(customer, id))))
+                .map(old -> old.getPhase() == Phase.CONFIRMED
+                        ? Release.begin(log, old, nowS).build()
+                        : old)
+                .filter(old -> old.getPhase() == Phase.RELEASING)
+                .toList();
+    }
+
+    /** Ends the transaction without an outcome, because {@code cause} crosses a border that is written off. */
+    void writeOff(Member cause, Disruption writeOff) {
+        if (!isDecided()) {
+            writeOffUndecided(cause);
+            return;
+        }
+        long nowS = coordinator.getEnvironment().getDomainTimeMs() / 1000;
+        for (Member member : members) {
+            member.closeSignal();
+            // From its start on, so that every charge is credited in full.
+            Reservation.Builder abandoned = getCurrent(member)
+                    .setNeverConfirmed(true)
+                    .addDisruptions(writeOff.toBuilder().setStartS(Math.min(nowS, member.reservation.getStartS())));
+            member.reservation = Release.begin(log, abandoned.build(), nowS).build();
+        }
+        log.appendAtomically(() -> finishAfterReleases(Lists.transform(members, member -> member.reservation)));
+    }
+
+    private void writeOffUndecided(Member cause) {
+        members.forEach(member -> member.reservation =
+                member.reservation.toBuilder().setNeverConfirmed(true).build());
+        refuseByOrigin(
+                cause, Refusal.Reason.UNREACHABLE, Limits.WRITE_OFF_RULE, "a carrier on its path was written off");
+    }
+
+    void refuseByOrigin(Member cause, Refusal.Reason reason, String rule, String detail) {
+        refuse(cause, createRefused(cause, reason, rule, detail), true);
+    }
+
+    /** Rule 7: the refusal is durable before the client sees it. {@code byOrigin} means that no domain has recorded it. */
+    void refuse(Member cause, Reservation refused, boolean byOrigin) {
+        abortAction.run();
+        log.appendAtomically(() -> {
+                    for (Member member : members) {
+                        member.reservation = member == cause
+                                ? refused
+                                : createRefused(
+                                        member,
+                                        Refusal.Reason.POLICY,
+                                        Limits.GROUP_RULE,
+                                        "the group was refused because " + refused.getRequestId() + " was");
+                        coordinator.appendRefusal(member.reservation, member != cause || byOrigin);
+                    }
+                })
+                .runWhenDurable(this::finish);
+    }
+
+    private Reservation createRefused(Member member, Refusal.Reason reason, String rule, String detail) {
+        String domainId = coordinator.getState().getDomainId();
+        return member.reservation.toBuilder()
+                .setPhase(Phase.REFUSED)
+                .addHops(Hop.newBuilder().setDomain(domainId))
+                .setRefusal(Refusal.newBuilder()
+                        .setReason(reason)
+                        .setDomain(domainId)
+                        .setRule(rule)
+                        .setDetail(detail))
+                .build();
+    }
+
+    /** Starts the releases. The answer shows them finished, but waits for none that has stalled. */
+    private void finishAfterReleases(List<Reservation> releasing) {
+        Iterator<Release> releases =
+                releasing.stream().map(coordinator::startRelease).toList().iterator();
+        log.getOpenEntry().runWhenDurable(() -> awaitReleases(releases));
+    }
+
+    private void awaitReleases(Iterator<Release> releases) {
+        while (releases.hasNext()) {
+            Release release = releases.next();
+            if (release.isProgressing()) {
+                release.addContinuation(() -> awaitReleases(releases));
+                return;
+            }
+        }
+        finish();
+    }
+
+    private void finish() {
+        if (permit != null) {
+            // Storing a refusal is part of the work that counts against the customer's share.
+            permit.release();
+        }
+        for (int i = 0; i < members.size(); i++) {
+            coordinator.removeMember(members.get(i));
+        }
+        for (int i = 0; i < members.size(); i++) {
+            Reservation outcome = members.get(i).reservation;
+            if (outcome.getPhase() == Phase.CONFIRMED
+                    && coordinator.getEnvironment().isDebugLogEnabled()) {
+                LocalAttempt local = coordinator.parseAttempt(outcome);
+                coordinator
+                        .getEnvironment()
+                        .logEvent(
+                                "confirmed",
+                                local.getReservationId(),
+                                "across " + local.attempt().getDomainsList());
+            }
+            members.get(i).notifyListeners(outcome);
+        }
+    }
+
+    private Reservation.Builder getCurrent(Member member) {
+        return Objects.requireNonNull(log.findReservation(member.key)).toBuilder();
+    }
+
+    private static Vote getVote(Member member) {
+        return Objects.requireNonNull(member.vote, "a member has no vote");
+    }
+}

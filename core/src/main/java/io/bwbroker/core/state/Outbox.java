@@ -1,0 +1,309 @@
+package io.bwbroker.core.state;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The signals that this domain owes its neighbours. Each is repeated until it is answered: at once in a new session, and otherwise
+ * with one backoff. Toward a silent path only a few are kept, and a {@link Sweep} derives the rest from the replicated state again
+ * when the path answers. See journal/transaction-and-outbox.md.
+ */
+public final class Outbox {
+    public static final long MIN_INTERVAL_MS = 300;
+
+    /** An entry without an answer for this long has stalled, and a path without any is silent. */
+    private static final long MAX_INTERVAL_MS = 1000;
+
+    private static final int ROUND_TRIP_FACTOR = 3;
+    private static final int PROBES_PER_SILENT_PATH = 8;
+
+    /** One signal that awaits its answer. */
+    public abstract static class Entry {
+        private @Nullable Outbox outbox;
+        private Entry previous = this;
+        private Entry next = this;
+        private long firstSendMs;
+        private long lastSendMs;
+        /** Set from the first timeout on. */
+        private @Nullable OverduePath path;
+        /** The sweep whose pass has added this entry. */
+        private @Nullable Sweep<?> tracker;
+
+        private boolean stalled;
+
+        /** Sends or repeats the signal. It may end the entry. */
+        protected abstract void send();
+
+        protected abstract String getNeighbourId();
+
+        protected void repeatAfterTimeout() {
+            send();
+        }
+
+        /** Returns the domains that the answer depends on. */
+        protected List<String> getDomains() {
+            return List.of(getNeighbourId());
+        }
+
+        /** Called at most once. */
+        protected void onStalled() {}
+
+        /** Returns the sweep that can find the work again, or null if the entry must stay in memory. */
+        protected @Nullable Sweep<?> getSource() {
+            return null;
+        }
+
+        /** Called when the entry is left to its source. */
+        protected void onEvicted() {}
+
+        public final boolean hasStalled() {
+            return stalled;
+        }
+
+        public final long getFirstSendMs() {
+            return firstSendMs;
+        }
+
+        public final long getLastSendMs() {
+            return lastSendMs;
+        }
+
+        /** Reports that no answer is to be expected soon. */
+        public final void markStalled() {
+            if (!stalled) {
+                stalled = true;
+                if (outbox != null && path == null) {
+                    outbox.addToPath(this);
+                }
+                onStalled();
+            }
+        }
+
+        /** Ends the repetition, because the path has answered. It does nothing if the entry is not in an outbox. */
+        public final void complete() {
+            if (outbox != null) {
+                outbox.removeEntry(this, /* answered= */ true);
+            }
+        }
+
+        /** As {@link #complete}, without an answer from the whole path. */
+        public final void cancel() {
+            if (outbox != null) {
+                outbox.removeEntry(this, /* answered= */ false);
+            }
+        }
+    }
+
+    /** An entry whose signal concerns one attempt, and goes downstream unless {@link #getNeighbourId} is overridden. */
+    public abstract static class AttemptEntry extends Entry {
+        public final LocalAttempt local;
+
+        protected AttemptEntry(LocalAttempt local) {
+            this.local = local;
+        }
+
+        @Override
+        protected String getNeighbourId() {
+            return local.getDownstreamDomain();
+        }
+
+        @Override
+        protected List<String> getDomains() {
+            return local.attempt().getDomainsList();
+        }
+    }
+
+    /** A path with entries that have timed out. It is no neighbour, because a dead carrier must delay only what crosses it. */
+    private static final class OverduePath {
+        final Set<Sweep<?>> interruptedSweeps = new LinkedHashSet<>();
+        /** Entries with a source that stay in memory, so that their answer ends the silence. */
+        final Set<Entry> probes = new HashSet<>();
+
+        int entryCount;
+        long silenceStartMs;
+    }
+
+    private final Scheduler scheduler;
+    private final Scheduler.PeriodicCheck timeoutCheck;
+    private final Map<List<String>, OverduePath> overduePaths = new HashMap<>();
+
+    /** The sentinel of a circular list, in the order of the last send. */
+    private final Entry head = new Entry() {
+        @Override
+        protected void send() {}
+
+        @Override
+        protected String getNeighbourId() {
+            return "";
+        }
+    };
+
+    private @Nullable Sweep<?> currentTracker;
+    private long slowestRoundTripMs;
+    private long slowestExpiryMs;
+
+    Outbox(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
+    }
+
+    /** Sends the signal of {@code entry}, which is new, and repeats it until it ends. */
+    public void add(Entry entry) {
+        entry.outbox = this;
+        entry.firstSendMs = scheduler.getMonotonicMs();
+        entry.tracker = currentTracker;
+        if (currentTracker != null) {
+            currentTracker.countEntries(1, 1);
+        }
+        timeoutCheck.ensureScheduled();
+        sendEntry(entry, entry.firstSendMs);
+        if (entry.outbox != null && isSilent(findPath(entry))) {
+            // The caller may not have finished with the entry.
+            scheduler.enqueue(() -> handleTimeout(entry));
+        }
+    }
+
+    /** Repeats what the previous session may have lost. */
+    public void onNeighbourConnected(String neighbourId) {
+        long nowMs = scheduler.getMonotonicMs();
+        for (Entry entry : listEntries(nowMs)) {
+            if (entry.outbox != null && entry.getNeighbourId().equals(neighbourId)) {
+                sendEntry(entry, nowMs);
+            }
+        }
+    }
+
+    /** Keeps signals that merely wait in a queue from being repeated. */
+    public void recordRoundTrip(long roundTripMs, long nowMs) {
+        if (roundTripMs >= slowestRoundTripMs || nowMs >= slowestExpiryMs) {
+            slowestRoundTripMs = roundTripMs;
+            slowestExpiryMs = nowMs + roundTripMs + MIN_INTERVAL_MS;
+        }
+    }
+
+    /** Counts the entries that {@code action} adds against the window of {@code sweep}. */
+    void trackEntries(Sweep<?> sweep, Runnable action) {
+        Sweep<?> outer = currentTracker;
+        currentTracker = sweep;
+        action.run();
+        currentTracker = outer;
+    }
+
+    private boolean checkTimeouts() {
+        long nowMs = scheduler.getMonotonicMs();
+        long queueingMs =
+                nowMs < slowestExpiryMs ? Math.min(ROUND_TRIP_FACTOR * slowestRoundTripMs, Limits.DEADLINE_MS) : 0;
+        for (Entry entry : listEntries(nowMs - Math.max(MIN_INTERVAL_MS, queueingMs))) {
+            if (nowMs - entry.lastSendMs >= Math.min((nowMs - entry.firstSendMs) / 2, MAX_INTERVAL_MS)) {
+                handleTimeout(entry);
+                if (entry.outbox != null) {
+                    moveToEnd(entry, nowMs);
+                    entry.repeatAfterTimeout();
+                }
+            }
+        }
+        return head.next != head;
+    }
+
+    private void handleTimeout(Entry entry) {
+        if (entry.outbox == null) {
+            return;
+        }
+        OverduePath path = entry.path != null ? entry.path : addToPath(entry);
+        if (isSilent(path) || scheduler.getMonotonicMs() - entry.firstSendMs >= MAX_INTERVAL_MS) {
+            entry.markStalled();
+        }
+        Sweep<?> source = entry.outbox != null && isSilent(path) ? entry.getSource() : null;
+        if (source != null && path.probes.size() < PROBES_PER_SILENT_PATH) {
+            path.probes.add(entry);
+        } else if (source != null && !path.probes.contains(entry)) {
+            source.markInterrupted();
+            path.interruptedSweeps.add(source);
+            detachEntry(entry);
+            entry.onEvicted();
+        }
+    }
+
+    private OverduePath addToPath(Entry entry) {
+        OverduePath path = overduePaths.computeIfAbsent(entry.getDomains(), _ -> new OverduePath());
+        if (path.entryCount++ == 0) {
+            path.silenceStartMs = scheduler.getMonotonicMs();
+        }
+        entry.path = path;
+        if (entry.tracker != null) {
+            entry.tracker.countEntries(0, -1);
+        }
+        return path;
+    }
+
+    private void removeEntry(Entry entry, boolean answered) {
+        OverduePath path = findPath(entry);
+        detachEntry(entry);
+        if (path != null && (answered || path.entryCount == 0)) {
+            path.silenceStartMs = scheduler.getMonotonicMs();
+            path.interruptedSweeps.forEach(sweep -> scheduler.enqueue(sweep::start));
+            path.interruptedSweeps.clear();
+            if (path.entryCount == 0) {
+                overduePaths.remove(entry.getDomains());
+            }
+        }
+    }
+
+    private void detachEntry(Entry entry) {
+        entry.outbox = null;
+        unlinkEntry(entry);
+        if (entry.path != null) {
+            entry.path.entryCount--;
+            entry.path.probes.remove(entry);
+        }
+        if (entry.tracker != null) {
+            entry.tracker.countEntries(-1, entry.path == null ? -1 : 0);
+        }
+    }
+
+    private void sendEntry(Entry entry, long nowMs) {
+        moveToEnd(entry, nowMs);
+        entry.send();
+    }
+
+    private void moveToEnd(Entry entry, long nowMs) {
+        unlinkEntry(entry);
+        entry.previous = head.previous;
+        entry.next = head;
+        head.previous.next = entry;
+        head.previous = entry;
+        entry.lastSendMs = nowMs;
+    }
+
+    private static void unlinkEntry(Entry entry) {
+        entry.previous.next = entry.next;
+        entry.next.previous = entry.previous;
+        entry.previous = entry;
+        entry.next = entry;
+    }
+
+    /** Returns a copy, because sending may add and remove entries. */
+    private List<Entry> listEntries(long maxLastSendMs) {
+        List<Entry> entries = new ArrayList<>();
+        for (Entry entry = head.next; entry != head && entry.lastSendMs <= maxLastSendMs; entry = entry.next) {
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    private @Nullable OverduePath findPath(Entry entry) {
+        return overduePaths.isEmpty() ? null : overduePaths.get(entry.getDomains());
+    }
+
+    private boolean isSilent(@Nullable OverduePath path) {
+        return path != null && scheduler.getMonotonicMs() - path.silenceStartMs >= MAX_INTERVAL_MS;
+    }
+}

@@ -1,0 +1,140 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bulk work as a pass over stored rows. It visits one page for each round of replication, and reads the next one only while fewer
+ * than a page of the {@link Outbox} entries that it has caused await their answer. The rows are the durable record of what remains,
+ * so a new leader simply starts another pass.
+ */
+public final class Sweep<T> {
+    /** The rows of a page, and the window. */
+    public static final int PAGE_SIZE = 128;
+
+    /** Runs off the state thread, so it may capture only immutable values. The empty cursor starts a pass. */
+    public interface PageReader<T> {
+        Page<T> readPage(History history, ByteString cursor);
+    }
+
+    private final StoreReader reader;
+    private final Supplier<PageReader<T>> passStarter;
+    private final Consumer<T> visitor;
+    private final List<Runnable> idleActions = new ArrayList<>();
+    private Runnable completionListener = () -> {};
+
+    /** Null between passes. */
+    private @Nullable PageReader<T> pageReader;
+    /** Null once the pass has visited its last page. */
+    private @Nullable ByteString cursor;
+
+    private int entryCount;
+    /** The entries that have not timed out. */
+    private int windowCount;
+
+    private boolean reading;
+    private boolean repeating;
+    private boolean interrupted;
+    private boolean cancelled;
+
+    /**
+     * @param passStarter runs at the start of each pass
+     * @param visitor receives each row as it was stored, which may have changed since
+     */
+    public Sweep(StoreReader reader, Supplier<PageReader<T>> passStarter, Consumer<T> visitor) {
+        this.reader = reader;
+        this.passStarter = passStarter;
+        this.visitor = visitor;
+    }
+
+    /** {@code listener} runs when a pass has ended and every entry that it has caused is answered. */
+    public void setCompletionListener(Runnable listener) {
+        completionListener = listener;
+    }
+
+    /** Starts a pass, which sees every record appended so far. If one is running, the new one follows it. */
+    public void start() {
+        repeating = pageReader != null;
+        if (!repeating && !cancelled) {
+            interrupted = false;
+            cursor = ByteString.EMPTY;
+            getOutbox().trackEntries(this, () -> pageReader = passStarter.get());
+            advance();
+        }
+    }
+
+    /** Visits no more rows. */
+    public void cancel() {
+        cancelled = true;
+        cursor = null;
+    }
+
+    /** Runs {@code action} once no pass is running. Entries that have timed out do not keep a pass running. */
+    public void runWhenIdle(Runnable action) {
+        if (pageReader == null) {
+            action.run();
+        } else {
+            idleActions.add(action);
+        }
+    }
+
+    void markInterrupted() {
+        interrupted = true;
+    }
+
+    void countEntries(int entryChange, int windowChange) {
+        entryCount += entryChange;
+        windowCount += windowChange;
+        if (entryChange <= 0) {
+            reader.scheduler().enqueue(this::advance);
+        }
+    }
+
+    private void advance() {
+        PageReader<T> pass = pageReader;
+        ByteString from = cursor;
+        if (reading) {
+            return;
+        }
+        if (pass != null && from != null && windowCount < PAGE_SIZE) {
+            reading = true;
+            reader.readHistory(history -> pass.readPage(history, from), this::visitPage);
+        } else if (from == null && windowCount == 0) {
+            finishPass();
+        }
+    }
+
+    private void visitPage(Page<T> page) {
+        reading = false;
+        if (!cancelled) {
+            cursor = page.nextCursor();
+            getOutbox().trackEntries(this, () -> page.rows().forEach(visitor));
+        }
+        advance();
+    }
+
+    private void finishPass() {
+        pageReader = null;
+        if (repeating && !cancelled) {
+            start();
+            return;
+        }
+        idleActions.forEach(reader.scheduler()::enqueue);
+        idleActions.clear();
+        if (entryCount == 0 && !interrupted && !cancelled) {
+            // So that the listener runs once for each pass.
+            interrupted = true;
+            completionListener.run();
+        }
+    }
+
+    private Outbox getOutbox() {
+        return reader.scheduler().getOutbox();
+    }
+}
