@@ -2,8 +2,8 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueView;
-import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
@@ -30,12 +30,9 @@ final class ScanResponder {
     /** With one more record of the largest size, a page still fits a frame. */
     private static final int TARGET_PAGE_BYTES = 96 << 10;
 
-    private static final int MAX_PAGE_ROW_COUNT = 20_000;
-    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-
     private static final class Scan {
         ScanPage lastPage = ScanPage.getDefaultInstance();
-        ByteString nextKey = Table.SEGMENT.getFirstKey();
+        ByteString nextKey = ByteString.EMPTY;
         boolean busy;
     }
 
@@ -47,7 +44,6 @@ final class ScanResponder {
         @Nullable
         ByteString nextKey;
 
-        int rowCount;
         int byteCount;
 
         PageReader(ScanPage.Builder page, String neighbourId) {
@@ -56,27 +52,17 @@ final class ScanResponder {
         }
 
         PageReader readPage(KeyValueView view, ByteString fromKey) {
-            view.scan(fromKey, Table.SEGMENT.getEndKey(), Segment.parser(), this);
+            nextKey = new History(view).scanSegments(fromKey, hold -> Borders.crossesBorder(hold, neighbourId), this);
             page.setLast(nextKey == null);
             return this;
         }
 
-        /** A tombstone does not contain its key, so no page ends at one. */
         @Override
         public boolean test(Segment segment) {
-            rowCount++;
-            if (Borders.crossesBorder(segment.getHold(), neighbourId)) {
-                BorderRecord record = records.createRecord(segment, neighbourId);
-                page.addRecords(record);
-                byteCount += record.getSerializedSize();
-            }
-            if (segment.hasHold()
-                    && (rowCount >= MAX_PAGE_ROW_COUNT
-                            || byteCount >= TARGET_PAGE_BYTES
-                            || page.getRecordsCount() == MAX_PAGE_RECORD_COUNT)) {
-                nextKey = Table.SEGMENT.createKey(segment.getHold().getAttempt().concat(ZERO_BYTE));
-            }
-            return nextKey == null;
+            BorderRecord record = records.createRecord(segment, neighbourId);
+            page.addRecords(record);
+            byteCount += record.getSerializedSize();
+            return byteCount < TARGET_PAGE_BYTES && page.getRecordsCount() < MAX_PAGE_RECORD_COUNT;
         }
     }
 
@@ -123,7 +109,7 @@ final class ScanResponder {
             scan.busy = true;
             page.setStatus(createStatus(neighbourId));
             // After the barrier the store has the outcome of every hold that the status does not count.
-            log.getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, page, Table.SEGMENT.getFirstKey()));
+            log.getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, page, ByteString.EMPTY));
         } else if (known && !last.getLast() && request.getPageIndex() == last.getPageIndex() + 1) {
             scan.busy = true;
             ByteString fromKey = scan.nextKey;
@@ -155,7 +141,7 @@ final class ScanResponder {
     private void finishPage(String neighbourId, Scan scan, ScanPage.Builder page, @Nullable ByteString nextKey) {
         scan.busy = false;
         scan.lastPage = page.build();
-        scan.nextKey = nextKey == null ? Table.SEGMENT.getEndKey() : nextKey;
+        scan.nextKey = nextKey == null ? ByteString.EMPTY : nextKey;
         sendPage(neighbourId, scan.lastPage);
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.DomainConfig;
@@ -32,6 +33,7 @@ public final class DomainState {
     private final KeyValueStore store;
     private final EventTable events = new EventTable();
     private final StateHeader.Builder header = StateHeader.newBuilder();
+    private final Ledger ledger;
     private final LoadTable loads;
     private final WitnessTable witnesses = new WitnessTable();
     private final OpenReservations openReservations;
@@ -42,12 +44,14 @@ public final class DomainState {
     public DomainState(String domainId, KeyValueStore store, Consumer<DomainConfig> configListener) {
         this.domainId = domainId;
         this.configListener = configListener;
-        this.loads = new LoadTable(store);
+        StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
+        this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
+        this.loads = new LoadTable(ledger);
         this.openReservations = new OpenReservations(store);
         this.applier = new RecordApplier(
-                this, header, loads, new LedgerWriter(header, witnesses), witnesses, openReservations, events);
+                this, header, loads, new LedgerWriter(header, witnesses, events), witnesses, openReservations, events);
         this.store = store;
-        StateHeader storedHeader = store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
+
         DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
         config = new ActiveConfig(
                 domainId, Objects.requireNonNullElse(storedConfig, DomainConfig.getDefaultInstance()), loads.links);
@@ -142,13 +146,18 @@ public final class DomainState {
     public void applyDurableEntry(byte[] serializedEntry) {
         LogEntry entry = RecordCodec.parseMessage(LogEntry.parser(), UnsafeByteOperations.unsafeWrap(serializedEntry));
         checkFormatVersion("a log entry", entry.getFormatVersion());
-        Transaction durableTransaction = new Transaction.Direct(store, entry.getTimeMs());
+        Transaction durableTransaction = new Transaction.Direct(store, ledger, entry.getTimeMs());
         for (ByteString record : entry.getRecordsList()) {
             applyRecord(RecordCodec.decodeLoggedRecord(record), durableTransaction);
         }
         if (entry.getRecordsCount() > 0) {
             writeHeader(durableTransaction);
         }
+        ledger.finishEntry();
+    }
+
+    Ledger getLedger() {
+        return ledger;
     }
 
     void applyRecord(LoggedRecord record, Transaction transaction) {

@@ -1,12 +1,11 @@
 package io.bwbroker.core.state;
 
-import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.model.store.EncodedMessage;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueView;
-import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.EventCursor;
 import io.bwbroker.proto.Reservation;
@@ -40,16 +39,25 @@ public final class EventTable {
                 .forEach(cursor -> lastSeqsByCustomer.put(cursor.getFeed(), cursor.getLastSeq()));
     }
 
-    void addAllocationEvent(
-            Event.Type type, MessageLite allocation, StateHeader.Builder header, Transaction transaction) {
-        if (transaction.getTimeMs() != 0) {
-            Event event = createEvent("", type, header, transaction).build();
-            header.setDomainEventSeq(event.getSeq());
-            append(
+    /** Returns the seq of a new event of the operators, or 0 for an entry of format version 1, which causes none. */
+    long advanceDomainFeed(StateHeader.Builder header, Transaction transaction) {
+        if (transaction.getTimeMs() == 0) {
+            return 0;
+        }
+        header.setDomainEventSeq(getNextSeq("", header));
+        listener.accept("");
+        return header.getDomainEventSeq();
+    }
+
+    void addFreedEvent(Allocation allocation, StateHeader.Builder header, Transaction transaction) {
+        long seq = advanceDomainFeed(header, transaction);
+        if (seq != 0) {
+            transaction.addLedgerChange(new LedgerChange.Published(
                     "",
-                    event.getSeq(),
-                    EncodedMessage.encode(event).withField(Event.ALLOCATION_FIELD_NUMBER, allocation),
-                    transaction);
+                    seq,
+                    Event.Type.FREED,
+                    transaction.getTimeMs(),
+                    Event.newBuilder().setAllocation(allocation).build()));
         }
     }
 
@@ -60,11 +68,12 @@ public final class EventTable {
         if (transaction.getTimeMs() != 0 && type != Event.Type.TYPE_UNSPECIFIED) {
             String customer = reservation.getCustomer();
             long previousSeq = getLastSeq(customer, header);
-            Event event = createEvent(customer, type, header, transaction)
-                    .setRequestId(reservation.getRequestId())
-                    .build();
-            long seq = event.getSeq();
-            append(customer, seq, event, transaction);
+            long seq = getNextSeq(customer, header);
+            Event details =
+                    Event.newBuilder().setRequestId(reservation.getRequestId()).build();
+            transaction.addLedgerChange(
+                    new LedgerChange.Published(customer, seq, type, transaction.getTimeMs(), details));
+            listener.accept(customer);
             lastSeqsByCustomer.put(customer, seq);
             transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
             transaction.put(
@@ -73,17 +82,8 @@ public final class EventTable {
         }
     }
 
-    private Event.Builder createEvent(
-            String feed, Event.Type type, StateHeader.Builder header, Transaction transaction) {
-        return Event.newBuilder()
-                .setSeq(Math.max(getLastSeq(feed, header), header.getEventSeqFloor()) + 1)
-                .setType(type)
-                .setTimeMs(transaction.getTimeMs());
-    }
-
-    private void append(String feed, long seq, MessageLite event, Transaction transaction) {
-        transaction.append(StoreKeys.createEventKey(feed, seq), event, /* visible= */ false);
-        listener.accept(feed);
+    private long getNextSeq(String feed, StateHeader.Builder header) {
+        return Math.max(getLastSeq(feed, header), header.getEventSeqFloor()) + 1;
     }
 
     private static Event.Type getType(Reservation reservation) {

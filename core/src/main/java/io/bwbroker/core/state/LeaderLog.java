@@ -7,8 +7,8 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
-import io.bwbroker.core.model.store.EncodedMessage;
 import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.model.store.SegmentKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
@@ -39,17 +39,20 @@ public final class LeaderLog {
     private final KeyValueStore store;
     private final LongSupplier clockMs;
     private final Map<ByteString, MessageLite> pendingRows = new HashMap<>();
+    private final SegmentFinder segments;
     private final RowCache cache = new RowCache();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
     private boolean atomic;
+    private boolean rolledBack;
 
     public LeaderLog(int term, DomainState state, KeyValueStore store, LongSupplier clockMs) {
         this.term = term;
         this.clockMs = clockMs;
         this.state = state;
         this.store = store;
+        segments = new SegmentFinder(store, state.getLedger());
         state.setPendingActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
                 .flatMap(entry -> entry.getRollbackActions().stream()));
     }
@@ -81,7 +84,7 @@ public final class LeaderLog {
             if (entry != null) {
                 state.writeHeader(entry);
             }
-            entry = new PendingEntry(pendingRows, clockMs.getAsLong());
+            entry = new PendingEntry(pendingRows, segments, clockMs.getAsLong());
             StateHeader header = state.getHeader();
             entry.onRollback(() -> state.resetHeader(header));
             unproposedEntries.add(entry);
@@ -113,11 +116,16 @@ public final class LeaderLog {
     }
 
     public @Nullable Segment findSegment(ByteString attempt) {
-        return find(Table.SEGMENT.createKey(attempt), Segment.parser());
+        return findSegment(Table.SEGMENT.createKey(attempt), attempt);
     }
 
     public @Nullable Segment findSegment(LocalAttempt local) {
-        return find(local.getSegmentKey(), Segment.parser());
+        return findSegment(local.getSegmentKey(), local.key());
+    }
+
+    private @Nullable Segment findSegment(ByteString key, ByteString attempt) {
+        Segment row = find(key, Segment.parser());
+        return row != null ? row : segments.findSegment(attempt);
     }
 
     public @Nullable Reservation findReservation(ByteString reservationKey) {
@@ -154,11 +162,12 @@ public final class LeaderLog {
     public void completeOldestEntry() {
         PendingEntry entry = proposedEntries.removeFirst();
         backlogBytes -= entry.getSizeBytes();
-        entry.writeToStore(store, cache);
+        entry.writeToStore(store, state.getLedger(), cache);
     }
 
     /** Reverts the state to that of the durable log. */
     public void rollBack() {
+        rolledBack = true;
         unproposedEntries.reversed().forEach(PendingEntry::rollBack);
         proposedEntries.reversed().forEach(PendingEntry::rollBack);
         state.setPendingActions(Stream::empty);
@@ -169,7 +178,7 @@ public final class LeaderLog {
     public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
         MessageLite row = findInMemory(key);
         if (row != null) {
-            return (T) EncodedMessage.decode(row);
+            return (T) row;
         }
         row = store.get(key, parser);
         if (row != null) {
@@ -178,9 +187,40 @@ public final class LeaderLog {
         return (T) row;
     }
 
-    /** Returns whether {@link #find} would answer without reading the disk. */
+    /** Returns whether {@link #find} or {@link #findSegment} would answer without reading the disk. */
     boolean isResident(ByteString key) {
-        return findInMemory(key) != null || store.isResident(key);
+        return findInMemory(key) != null
+                || (store.isResident(key) && (!needsLedger(key) || segments.isResident(SegmentKeys.getAttempt(key))));
+    }
+
+    /** Reads in the background what {@link #isResident} misses. */
+    void prefetch(ByteString key, Runnable onLoaded) {
+        Runnable ledgerRead = () -> {
+            if (needsLedger(key)) {
+                segments.prefetch(SegmentKeys.getAttempt(key), this::readWhenResident, onLoaded);
+            } else {
+                onLoaded.run();
+            }
+        };
+        readWhenResident(key, ledgerRead);
+    }
+
+    /** {@code read} does not run after a rollback, because the store's content may then have been replaced. */
+    private void readWhenResident(ByteString key, Runnable read) {
+        if (store.isResident(key)) {
+            read.run();
+        } else {
+            store.prefetch(key, () -> {
+                if (!rolledBack) {
+                    read.run();
+                }
+            });
+        }
+    }
+
+    /** Returns whether {@code key}, which is resident, is that of a segment without a row. */
+    private boolean needsLedger(ByteString key) {
+        return Table.SEGMENT.containsKey(key) && find(key, Segment.parser()) == null;
     }
 
     private @Nullable MessageLite findInMemory(ByteString key) {

@@ -3,11 +3,9 @@ package io.bwbroker.core.state;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.model.store.KeyValueView;
-import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.model.ledger.Ledger;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Hold;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +43,15 @@ final class LoadTable {
     final LinkTable links = new LinkTable();
     final HoldTable holds = new HoldTable();
     final OverlapTable overlaps = new OverlapTable(links);
-    private final KeyValueView store;
+    private final Ledger ledger;
     private LiveCounts liveCounts = new LiveCounts();
     /** The horizon of the calendars. It follows that of the header when its record is durable. */
     private long prunedUntilS;
     /** The rollback actions of the records that this node has applied as the leader and that are not durable. */
     private Supplier<Stream<Runnable>> pendingActions = Stream::empty;
 
-    LoadTable(KeyValueView store) {
-        this.store = store;
+    LoadTable(Ledger ledger) {
+        this.ledger = ledger;
     }
 
     LiveCounts getLiveCounts() {
@@ -70,9 +68,10 @@ final class LoadTable {
 
     /** Reads the store. The links must have their capacities. */
     void load(long horizonS) {
-        overlaps.load(store);
+        History history = ledger.openHistory();
+        overlaps.load(history.view());
         loadCalendars(horizonS);
-        scanStoredHolds(hold -> holds.add(LoggedHold.fromMessage(hold)));
+        history.listLoggedHolds().forEach(holds::add);
     }
 
     void placeHold(LoggedHold logged, Transaction transaction) {
@@ -81,13 +80,14 @@ final class LoadTable {
         }
         links.checkRoom(logged);
         applyTransition(logged.getLoad(), logged, Transition.ADD, transaction);
-        transaction.insert(Table.HOLD.createKey(logged.getSeq()), logged.toHold());
     }
 
     LoggedHold resolveHold(long seq, Transition transition, Transaction transaction) {
         LoggedHold logged = holds.get(seq);
         applyTransition(logged.getLoad(), logged, transition, transaction);
-        transaction.delete(Table.HOLD.createKey(seq));
+        if (transition == Transition.ABORT) {
+            transaction.addLedgerChange(new LedgerChange.Aborted(seq));
+        }
         if (logged.getExtension().getOverlapsCount() > 0) {
             overlaps.onHoldResolved(logged.toHold(), transition == Transition.COMMIT, transaction);
         }
@@ -123,23 +123,17 @@ final class LoadTable {
         links.clearLoads();
         liveCounts = new LiveCounts();
         pruneCalendars(horizonS);
-        new History(store).scanAllocations(horizonS, allocation -> {
+        History history = ledger.openHistory();
+        history.scanAllocations(horizonS, allocation -> {
             addLoad(Load.fromAllocation(allocation), 1, 1);
             return true;
         });
-        scanStoredHolds(hold -> addLoad(Load.fromAllocation(hold.getAllocation()), 1, 0));
+        history.listLoggedHolds().forEach(hold -> addLoad(hold.getLoad(), 1, 0));
         overlaps.subtractLoads();
         pendingActions.get().forEach(action -> {
             if (action instanceof Reversal(var _, Load load, var _, Transition transition)) {
                 addLoad(load, transition.totalSign, transition.committedSign);
             }
-        });
-    }
-
-    private void scanStoredHolds(Consumer<Hold> visitor) {
-        store.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
-            visitor.accept(hold);
-            return true;
         });
     }
 

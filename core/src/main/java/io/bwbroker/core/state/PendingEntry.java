@@ -2,6 +2,8 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.ledger.Ledger;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.LogEntry;
 import java.util.ArrayList;
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** A log entry of the leader that is not known to be durable, with its deferred store writes and its waiters. */
 public final class PendingEntry implements Transaction {
     private enum Kind {
-        APPEND,
         INSERT,
         PUT,
         PUT_FINAL
@@ -22,8 +23,12 @@ public final class PendingEntry implements Transaction {
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
     private final Map<ByteString, MessageLite> pendingRows;
+    private final SegmentFinder segments;
     private final long timeMs;
-    private final List<Write> writes = new ArrayList<>();
+
+    /** Each a {@link Write} or a {@link LedgerChange}. */
+    private final List<Object> writes = new ArrayList<>();
+
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> durableActions = new ArrayList<>();
     /** Serialized on arrival, while their objects are in the processor's cache. */
@@ -34,7 +39,8 @@ public final class PendingEntry implements Transaction {
     private boolean durable;
 
     /** {@code pendingRows} makes the rows that handlers look up readable until they reach the store. */
-    PendingEntry(Map<ByteString, MessageLite> pendingRows, long timeMs) {
+    PendingEntry(Map<ByteString, MessageLite> pendingRows, SegmentFinder segments, long timeMs) {
+        this.segments = segments;
         this.pendingRows = pendingRows;
         this.timeMs = timeMs;
     }
@@ -60,12 +66,10 @@ public final class PendingEntry implements Transaction {
     }
 
     @Override
-    public void append(ByteString key, MessageLite value, boolean visible) {
-        // The store needs the size, which the message memoizes. By then, its fields have left the processor's cache.
-        var _ = value.getSerializedSize();
-        writes.add(new Write(key, value, Kind.APPEND, visible));
-        if (visible) {
-            pendingRows.put(key, value);
+    public void addLedgerChange(LedgerChange change) {
+        writes.add(change);
+        if (change instanceof LedgerChange.Committed commit) {
+            segments.addPendingCommit(commit);
         }
     }
 
@@ -124,27 +128,38 @@ public final class PendingEntry implements Transaction {
                 .toByteArray();
     }
 
-    void writeToStore(KeyValueStore store, RowCache cache) {
-        for (Write write : writes) {
-            if (write.value == null) {
-                store.delete(write.key);
-            } else if (write.kind == Kind.APPEND) {
-                store.append(write.key, write.value);
-            } else if (write.kind == Kind.INSERT) {
-                store.insert(write.key, write.value);
-            } else if (write.kind == Kind.PUT_FINAL) {
-                store.putFinal(write.key, write.value);
+    private void writeRow(Write write, KeyValueStore store, RowCache cache) {
+        if (write.value == null) {
+            store.delete(write.key);
+
+        } else if (write.kind == Kind.INSERT) {
+            store.insert(write.key, write.value);
+        } else if (write.kind == Kind.PUT_FINAL) {
+            store.putFinal(write.key, write.value);
+        } else {
+            store.put(write.key, write.value);
+        }
+        if (write.visible || write.value == null) {
+            cache.updateRow(write.key, write.value);
+        }
+        // By identity: a later entry may have written an equal value, with another one in between.
+        if (write.visible && pendingRows.get(write.key) == write.value) {
+            pendingRows.remove(write.key);
+        }
+    }
+
+    void writeToStore(KeyValueStore store, Ledger ledger, RowCache cache) {
+        for (Object write : writes) {
+            if (write instanceof Write row) {
+                writeRow(row, store, cache);
             } else {
-                store.put(write.key, write.value);
+                ledger.applyChange((LedgerChange) write);
             }
-            if (write.visible || write.value == null) {
-                cache.updateRow(write.key, write.value);
-            }
-            // By identity: a later entry may have written an equal value, with another one in between.
-            if (write.visible && pendingRows.get(write.key) == write.value) {
-                pendingRows.remove(write.key);
+            if (write instanceof LedgerChange.Committed commit) {
+                segments.removePendingCommit(commit);
             }
         }
+        ledger.finishEntry();
         durable = true;
         for (int i = 0; i < durableActions.size(); i++) {
             durableActions.get(i).run();

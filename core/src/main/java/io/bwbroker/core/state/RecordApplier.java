@@ -5,6 +5,7 @@ import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
@@ -12,7 +13,6 @@ import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
-import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
@@ -109,15 +109,14 @@ record RecordApplier(
 
     private void applyHold(LoggedHold hold, Transaction transaction) {
         loads.placeHold(hold, transaction);
-        ledger.appendDecision(hold.getSeq(), hold.toHold().getDecision(), transaction);
+        ledger.appendHold(hold, transaction);
     }
 
     private void applyCommit(LoggedCommit commit, Transaction transaction) {
-        Hold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction)
-                .toHold();
-        ledger.appendAllocation(hold, hold.getAllocation(), transaction);
-        ledger.appendCharge(hold, commit.toCommitRecord(), transaction);
-        events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
+        ledger.appendCommit(
+                loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction),
+                commit.getRecord(),
+                transaction);
         if (commit.getExtension() != LogRecord.getDefaultInstance()) {
             applyMessage(commit.getExtension(), transaction);
         }
@@ -136,14 +135,11 @@ record RecordApplier(
             if (adoption.getReplacesHold()) {
                 loads.resolveHold(logged.getSeq(), Transition.ABORT, transaction);
             } else {
-                ledger.appendDecision(logged.getSeq(), hold.getDecision(), transaction);
+                ledger.appendDecision(hold.getDecision(), transaction);
             }
             loads.changeAllocation(hold.getAllocation(), Transition.ADOPT, transaction);
-            if (!adoption.hasRelease()) {
-                ledger.appendAllocation(hold, hold.getAllocation(), transaction);
-            }
-            ledger.appendCharge(hold, adoption.getCommit(), transaction);
-            events.addAllocationEvent(Event.Type.ALLOCATED, hold.getAllocation(), header, transaction);
+            ledger.appendCommit(
+                    logged, LoggedCommit.fromMessage(adoption.getCommit()).getRecord(), transaction);
         }
         if (adoption.hasRelease()) {
             applyRelease(adoption.getRelease(), transaction);
@@ -168,13 +164,12 @@ record RecordApplier(
             loads.resolveHold(record.getAbortedHoldSeq(), Transition.ABORT, transaction);
         }
         if (record.hasDecision()) {
-            ledger.appendDecision(record.getDecision().getSeq(), record.getDecision(), transaction);
+            ledger.appendDecision(record.getDecision(), transaction);
         }
         if (record.hasRefusal()) {
-            ledger.appendSegment(
-                    record.getAttempt(),
-                    Segment.newBuilder().setRefusal(record.getRefusal()).build(),
-                    transaction);
+            transaction.putFinal(
+                    Table.SEGMENT.createKey(record.getAttempt()),
+                    Segment.newBuilder().setRefusal(record.getRefusal()).build());
         }
     }
 
@@ -202,9 +197,9 @@ record RecordApplier(
     private void freeAllocation(Hold hold, Transaction transaction) {
         loads.changeAllocation(hold.getAllocation(), Transition.RELEASE, transaction);
 
-        events.addAllocationEvent(Event.Type.FREED, hold.getAllocation(), header, transaction);
-        transaction.delete(StoreKeys.createAllocationKey(
-                hold.getAllocation().getEndS(), hold.getDecision().getSeq()));
+        events.addFreedEvent(hold.getAllocation(), header, transaction);
+        transaction.addLedgerChange(new LedgerChange.Freed(
+                hold.getDecision().getSeq(), hold.getAllocation().getEndS()));
     }
 
     private void applyLateReceipts(Segment segment, Transaction transaction) {

@@ -14,7 +14,7 @@ public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler schedule
 
     /** Runs {@code task} once {@code key} is cached. */
     public void prefetch(ByteString key, Runnable task) {
-        store.prefetch(key, () -> scheduler.schedule(0, task));
+        log.prefetch(key, () -> scheduler.schedule(0, task));
     }
 
     /** As {@link #prefetch}, but runs {@code task} at once if {@code key} is cached. */

@@ -2,6 +2,8 @@ package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.ledger.Ledger;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueStore;
 
 /** Receives the effects of applied records. */
@@ -9,8 +11,7 @@ interface Transaction {
     /** Returns {@code LogEntry.time_ms}. */
     long getTimeMs();
 
-    /** As {@link KeyValueStore#append}. Only a {@code visible} row can be looked up before it is durable. */
-    void append(ByteString key, MessageLite value, boolean visible);
+    void addLedgerChange(LedgerChange change);
 
     void insert(ByteString key, MessageLite value);
 
@@ -27,15 +28,15 @@ interface Transaction {
     void onDurable(Runnable action);
 
     /** For records that are already durable. */
-    record Direct(KeyValueStore store, long timeMs) implements Transaction {
+    record Direct(KeyValueStore store, Ledger ledger, long timeMs) implements Transaction {
         @Override
         public long getTimeMs() {
             return timeMs;
         }
 
         @Override
-        public void append(ByteString key, MessageLite value, boolean visible) {
-            store.append(key, value);
+        public void addLedgerChange(LedgerChange change) {
+            ledger.applyChange(change);
         }
 
         @Override

@@ -1,11 +1,10 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import io.bwbroker.core.model.store.EncodedMessage;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Witness;
 import io.bwbroker.proto.Witness.Kind;
@@ -25,12 +24,14 @@ public final class WitnessTable {
     private static final int RING_SIZE = 4;
     public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
 
-    /** {@code segment} may be encoded. */
-    private record Entry(long holdSeq, MessageLite segment) {
-        static final Entry EMPTY = new Entry(Segment.getDefaultInstance());
+    /** {@code witness} has only a segment, or the records of a commit. */
+    private record Entry(long holdSeq, Witness witness) {
+        static final Entry EMPTY = new Entry(0, Witness.getDefaultInstance());
 
         Entry(Segment segment) {
-            this(segment.getHold().getDecision().getSeq(), segment);
+            this(
+                    segment.getHold().getDecision().getSeq(),
+                    Witness.newBuilder().setSegment(segment).build());
         }
     }
 
@@ -54,15 +55,12 @@ public final class WitnessTable {
 
         void writeRows(Transaction transaction) {
             for (long serial = Math.max(writtenSerial, lastSerial - RING_SIZE) + 1; serial <= lastSerial; serial++) {
-                Witness witness = Witness.newBuilder()
+                Witness witness = entries[getIndex(serial)].witness.toBuilder()
                         .setNeighbour(neighbourId)
                         .setKind(kind)
                         .setSerial(serial)
                         .build();
-                transaction.put(
-                        keys[getIndex(serial)],
-                        EncodedMessage.encode(witness)
-                                .withField(Witness.SEGMENT_FIELD_NUMBER, entries[getIndex(serial)].segment));
+                transaction.put(keys[getIndex(serial)], witness);
             }
             writtenSerial = lastSerial;
         }
@@ -84,7 +82,7 @@ public final class WitnessTable {
     public List<Segment> listSegments(String neighbourId) {
         return ringsByNeighbour.getOrDefault(neighbourId, List.of()).stream()
                 .flatMap(ring -> Arrays.stream(ring.entries))
-                .map(entry -> (Segment) EncodedMessage.decode(entry.segment))
+                .map(entry -> getSegment(entry.witness))
                 .filter(Segment::hasHold)
                 .toList();
     }
@@ -92,7 +90,7 @@ public final class WitnessTable {
     void load(KeyValueView store) {
         store.scan(Table.WITNESS.getFirstKey(), Table.WITNESS.getEndKey(), Witness.parser(), witness -> {
             Ring ring = getRing(witness.getNeighbour(), witness.getKind());
-            ring.entries[getIndex(witness.getSerial())] = new Entry(witness.getSegment());
+            ring.entries[getIndex(witness.getSerial())] = new Entry(getSegment(witness));
             ring.lastSerial = Math.max(ring.lastSerial, witness.getSerial());
             ring.writtenSerial = ring.lastSerial;
             return true;
@@ -107,10 +105,16 @@ public final class WitnessTable {
         changedRings.clear();
     }
 
-    void addCommit(Hold hold, MessageLite segment, Transaction transaction) {
-        Entry entry = new Entry(hold.getDecision().getSeq(), segment);
-        addCommit(hold.getUpstreamDomain(), Kind.INBOUND, entry, transaction);
-        addCommit(hold.getDownstreamDomain(), Kind.OUTBOUND, entry, transaction);
+    void addCommit(LoggedHold logged, ByteString commitRecord, Transaction transaction) {
+
+        Entry entry = new Entry(
+                logged.getSeq(),
+                Witness.newBuilder()
+                        .setHoldRecord(logged.getRecord())
+                        .setCommitRecord(commitRecord)
+                        .build());
+        addCommit(logged.getUpstreamDomain(), Kind.INBOUND, entry, transaction);
+        addCommit(logged.getDownstreamDomain(), Kind.OUTBOUND, entry, transaction);
     }
 
     void addRelease(Segment segment, Transaction transaction) {
@@ -152,6 +156,12 @@ public final class WitnessTable {
         return IntStream.range(0, KIND_COUNT)
                 .mapToObj(kindNumber -> new Ring(neighbourId, kindNumber))
                 .toList();
+    }
+
+    private static Segment getSegment(Witness witness) {
+        return witness.getHoldRecord().isEmpty()
+                ? witness.getSegment()
+                : Projections.decodeSegment(witness.getHoldRecord(), witness.getCommitRecord());
     }
 
     private static int getIndex(long serial) {

@@ -3,18 +3,14 @@ package io.bwbroker.node.backup;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.config.DescriptorSerials;
-import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.ConfigChangeEntry;
-import io.bwbroker.proto.Decision;
-import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.raft.replica.OfflineReplica;
@@ -24,6 +20,8 @@ import io.bwbroker.raft.storage.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A backup file that has been verified and loaded into a scratch store, from which nodes are restored. */
 public final class Backup implements AutoCloseable {
@@ -127,20 +125,25 @@ public final class Backup implements AutoCloseable {
     }
 
     private static void checkRecordCounts(ReplicaStore store, StateHeader counts) {
-        checkRecordCount(store, Table.DECISION, Decision.parser(), counts.getDecisionCount());
-        checkRecordCount(store, Table.CHARGE, LedgerEntry.parser(), counts.getChargeCount());
-        checkRecordCount(store, Table.CREDIT, LedgerEntry.parser(), counts.getCreditCount());
-        checkRecordCount(store, Table.CONFIG_CHANGE, ConfigChangeEntry.parser(), counts.getConfigChangeCount());
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            History history = new History(snapshot);
+            checkRecordCount(
+                    "decisions", counter -> history.scanDecisions(0, counter::test), counts.getDecisionCount());
+            checkRecordCount("charges", counter -> history.scanCharges(0, counter::test), counts.getChargeCount());
+            checkRecordCount("credits", counter -> history.scanCredits(0, counter::test), counts.getCreditCount());
+            checkRecordCount(
+                    "configuration changes",
+                    counter -> history.scanConfigChanges(0, counter::test),
+                    counts.getConfigChangeCount());
+        }
     }
 
-    private static void checkRecordCount(
-            ReplicaStore store, Table table, Parser<? extends MessageLite> parser, long expectedCount) {
+    private static void checkRecordCount(String kind, Consumer<Predicate<Object>> scan, long expectedCount) {
         long[] count = {0};
-        store.scan(table.getFirstKey(), table.getEndKey(), parser, _ -> {
+        scan.accept(_ -> {
             count[0]++;
             return true;
         });
-        Preconditions.checkState(
-                count[0] == expectedCount, "table %s has %s rows, expected %s", table, count[0], expectedCount);
+        Preconditions.checkState(count[0] == expectedCount, "it has %s %s, expected %s", count[0], kind, expectedCount);
     }
 }

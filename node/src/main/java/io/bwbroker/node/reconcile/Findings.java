@@ -7,6 +7,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
@@ -75,18 +76,18 @@ final class Findings {
     void examineUnfinished() {
         StoreSnapshot rows = snapshot.rows();
         long nowS = snapshot.timeMs() / 1000;
-        rows.scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
+        History history = new History(rows);
+        for (Hold hold : history.listHolds()) {
             long ageS = nowS - hold.getDecision().getTimeMs() / 1000;
             if (hold.getUpstreamDomain().equals(border.getNeighbourId())
                     && border.isInPeriod(hold.getBillingTimeS())
                     && ageS > MAX_HOLD_AGE.toSeconds()) {
                 addFinding(Finding.Type.STALLED_HOLD, hold, ageS);
             }
-            return true;
-        });
+        }
         rows.scan(Table.PENDING_CREDIT.getFirstKey(), Table.PENDING_CREDIT.getEndKey(), Hold.parser(), hold -> {
             if (hold.getDownstreamDomain().equals(border.getNeighbourId())) {
-                Segment segment = rows.get(Table.SEGMENT.createKey(hold.getAttempt()), Segment.parser());
+                Segment segment = history.findSegment(hold.getAttempt());
                 long releasedAtS = Objects.requireNonNull(segment).getReleasedAtS();
                 if (border.isInPeriod(releasedAtS) && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
                     addFinding(Finding.Type.PENDING_CREDIT, hold, nowS - releasedAtS);
@@ -112,8 +113,7 @@ final class Findings {
 
     /** A claim belongs to the border toward the domain that it blames. One that blames this domain has come from upstream. */
     private void examineDisruptions(BorderEntry credit, ByteString attempt, boolean localIsUpstream) {
-        Segment segment =
-                Objects.requireNonNull(snapshot.rows().get(Table.SEGMENT.createKey(attempt), Segment.parser()));
+        Segment segment = Objects.requireNonNull(new History(snapshot.rows()).findSegment(attempt));
         Allocation allocation = segment.getHold().getAllocation();
         LocalAttempt local = LocalAttempt.parseStored(attempt, border.getLocalId());
         List<String> domainIds = local.attempt().getDomainsList();

@@ -2,7 +2,6 @@ package io.bwbroker.node.reconcile;
 
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.InFlightClaim;
@@ -49,15 +48,14 @@ record InFlightCheck(Border border, LocalDomain.LedgerSnapshot snapshot, Border.
 
     private void addHeldCharges(Set<EntryKey> missingKeys, Set<EntryKey> inFlightKeys) {
         String neighbourId = border.getNeighbourId();
-        snapshot.rows().scan(Table.HOLD.getFirstKey(), Table.HOLD.getEndKey(), Hold.parser(), hold -> {
+        for (Hold hold : new History(snapshot.rows()).listHolds()) {
             boolean localIsUpstream = hold.getDownstreamDomain().equals(neighbourId);
             EntryKey key =
                     new EntryKey(hold.getAllocation().getReservationId(), border.getAccount(false, localIsUpstream));
             if ((localIsUpstream || hold.getUpstreamDomain().equals(neighbourId)) && missingKeys.contains(key)) {
                 inFlightKeys.add(key);
             }
-            return true;
-        });
+        }
     }
 
     /** Requires a shared charge too, so that a neighbour cannot learn of a reservation on another border. */
@@ -70,8 +68,7 @@ record InFlightCheck(Border border, LocalDomain.LedgerSnapshot snapshot, Border.
             return;
         }
         Set<String> unreleasedIds = new HashSet<>();
-        Table table = Table.ALLOCATION;
-        snapshot.rows().scan(table.getFirstKey(), table.getEndKey(), Allocation.parser(), allocation -> {
+        new History(snapshot.rows()).scanAllocations(0, allocation -> {
             if (missingIds.remove(allocation.getReservationId())) {
                 unreleasedIds.add(allocation.getReservationId());
             }

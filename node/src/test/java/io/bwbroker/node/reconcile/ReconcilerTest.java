@@ -18,6 +18,7 @@ import io.bwbroker.node.security.Signatures;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.StateHeader;
 import io.bwbroker.proto.reconcile.Account;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Finding;
@@ -69,8 +70,11 @@ class ReconcilerTest {
 
     private void awaitEntry(String domainId, Table ledger, long seq) {
         await().atMost(Duration.ofMinutes(2))
-                .until(() -> federation.query(() ->
-                        federation.getDomain(domainId).store.get(ledger.createKey(seq), LedgerEntry.parser()) != null));
+                .until(() -> federation.query(() -> {
+                    StateHeader counts =
+                            federation.getDomain(domainId).store.get(Table.HEADER.getFirstKey(), StateHeader.parser());
+                    return (ledger == Table.CHARGE ? counts.getChargeCount() : counts.getCreditCount()) >= seq;
+                }));
     }
 
     private List<ByteString> listDocuments(String domainId) {

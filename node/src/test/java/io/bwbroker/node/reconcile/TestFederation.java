@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.peer.Neighbours;
 import io.bwbroker.proto.Directory;
+import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -127,6 +130,9 @@ final class TestFederation implements Executor, AutoCloseable {
     void changeEntry(String domainId, Table ledger, long seq, UnaryOperator<LedgerEntry> change) {
         runAndWait(() -> {
             TestDomain domain = getDomain(domainId);
+            if (ledger == Table.CHARGE) {
+                convertChargesToRows(domain.store);
+            }
             LedgerEntry entry = change.apply(domain.store.get(ledger.createKey(seq), LedgerEntry.parser()));
             if (entry == null) {
                 domain.store.delete(ledger.createKey(seq));
@@ -135,6 +141,20 @@ final class TestFederation implements Executor, AutoCloseable {
             }
             domain.markApplied();
         });
+    }
+
+    /** A derived charge cannot be changed, so this stores the charges as format version 2 did. They must fit the first bucket of the index. */
+    private static void convertChargesToRows(KeyValueStore store) {
+        if (!new History(store)
+                .listRows(Table.CHARGE_INDEX, IndexBucket.parser())
+                .isEmpty()) {
+            new History(store).scanCharges(0, charge -> {
+                store.put(Table.CHARGE.createKey(charge.getSeq()), charge);
+                return true;
+            });
+            store.delete(Table.CHARGE_INDEX.createKey(ByteString.copyFrom(new byte[1 + Integer.BYTES + Long.BYTES])));
+            store.delete(Table.CHARGE_SUMMARY.createKey(0));
+        }
     }
 
     /** Writes the charges of reservations from a to b straight into the store of a or b. */

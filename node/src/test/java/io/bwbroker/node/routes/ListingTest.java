@@ -15,8 +15,12 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.node.http.listing.ReservationPage;
 import io.bwbroker.node.routes.ApiClient.Result;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -60,9 +64,21 @@ class ListingTest extends ThreadingFixture {
         int allocationCount = 40_000;
         domain.run(() -> IntStream.range(0, allocationCount).forEach(index -> {
             long endS = domain.timeMs.get() / 1_000 + (index < 10 ? index : index < 39_000 ? 10 : index);
+            Allocation allocation =
+                    Allocation.newBuilder().setMbps(index).setEndS(endS).build();
+            Hold hold = Hold.newBuilder()
+                    .setAttempt(Attempt.newBuilder()
+                            .setSequence(index)
+                            .addDomains("d01")
+                            .build()
+                            .toByteString())
+                    .setDecision(Decision.newBuilder().setSeq(index))
+                    .setAllocation(allocation)
+                    .build();
+            store.put(StoreKeys.createAllocationKey(endS, index), allocation);
             store.put(
-                    StoreKeys.createAllocationKey(endS, index),
-                    Allocation.newBuilder().setMbps(index).setEndS(endS).build());
+                    Table.SEGMENT.createKey(hold.getAttempt()),
+                    Segment.newBuilder().setHold(hold).build());
         }));
         assertThat(listValues(
                         domain.createClient(0, HTTP_2, OPERATOR_TOKEN)

@@ -1,6 +1,9 @@
 package io.bwbroker.raft.storage;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.store.SegmentKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -19,15 +21,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -42,7 +47,14 @@ final class Database implements AutoCloseable {
 
     private static final byte[] POSITION_KEY = {(byte) 0xF0, 'p'};
     private static final byte[] BLOCK_FAMILY_NAME = "blocks".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] BLOCK_END_KEY = Table.BLOCK.getEndKey().toByteArray();
     private static final int MAX_PAGE_BYTES = 256 << 10;
+    private static final int PAGE_BYTES_PER_ROW = 256;
+
+    /** One step merges at most this many new files, and the last merged file if that is smaller than the target. */
+    private static final int MAX_MERGED_FILE_COUNT = 16;
+
+    private static final long TARGET_MERGED_FILE_BYTES = 32 << 20;
     /** A larger database is verified block by block as it is read, which keeps the restart time bounded. */
     private static final long MAX_VERIFIED_BYTES = 256 << 20;
 
@@ -63,12 +75,34 @@ final class Database implements AutoCloseable {
         static final Lookup ABSENT = new Lookup(null);
 
         static Lookup of(byte @Nullable [] storedValue) {
-            return storedValue == null || Row.isTombstone(storedValue) ? ABSENT : new Lookup(storedValue);
+            return storedValue == null ? ABSENT : new Lookup(storedValue);
         }
     }
 
     interface BatchContent {
-        void addTo(WriteBatch batch, BlockTable blocks) throws RocksDBException;
+        void addTo(Batch batch) throws RocksDBException;
+    }
+
+    /** Sends each write to the column family of its key. */
+    final class Batch {
+        private final WriteBatch batch;
+
+        private Batch(WriteBatch batch) {
+            this.batch = batch;
+        }
+
+        /** A null {@code value} deletes {@code key}. */
+        void write(byte[] key, byte @Nullable [] value) throws RocksDBException {
+            if (value == null) {
+                batch.delete(getFamily(key), key);
+            } else {
+                batch.put(getFamily(key), key, value);
+            }
+        }
+
+        void deleteRange(byte[] fromKey, byte[] toKey) throws RocksDBException {
+            batch.deleteRange(getFamily(fromKey), fromKey, toKey);
+        }
     }
 
     private interface NativeCall<T extends @Nullable Object> {
@@ -79,7 +113,7 @@ final class Database implements AutoCloseable {
     private final RocksOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final RocksDB rocks;
-    private final BlockTable blocks;
+
     private final Consumer<RuntimeException> onFailure;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -100,12 +134,15 @@ final class Database implements AutoCloseable {
             options.close();
             throw convertException(exception);
         }
-        try {
-            blocks = new BlockTable(rocks, families.getLast());
-        } catch (RocksDBException exception) {
-            close();
-            throw convertException(exception);
-        }
+    }
+
+    /** The blocks of the ledger have their own column family, so that no compaction of the other rows rewrites them. */
+    private ColumnFamilyHandle getFamily(byte[] key) {
+        return isBlockKey(key) ? families.getLast() : families.getFirst();
+    }
+
+    private static boolean isBlockKey(byte[] key) {
+        return Arrays.compareUnsigned(key, BLOCK_END_KEY) < 0;
     }
 
     Path getDirectory() {
@@ -127,25 +164,37 @@ final class Database implements AutoCloseable {
         return new LogPosition(position.getLong(), position.getInt());
     }
 
-    /** Seeks the last key of each sequence, among the single rows and in the index of the blocks. */
+    /** Seeks the last segment of each origin. */
     HighWaterMarks readMarks() {
         return callNative(() -> {
             HighWaterMarks marks = new HighWaterMarks();
             try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
                     RocksIterator iterator = rocks.newIterator(readOptions)) {
-                for (iterator.seekToLast(); iterator.isValid(); iterator.prev()) {
-                    byte[] storedKey = iterator.key();
-                    int offset = storedKey[0] == BlockTable.INDEX_PREFIX[0] ? 1 : 0;
-                    byte[] key = Arrays.copyOfRange(storedKey, offset, storedKey.length);
-                    ByteString prefix = HighWaterMarks.getPrefix(key);
-                    marks.raiseMark(prefix, key);
-                    iterator.seek(Arrays.copyOf(storedKey, offset + prefix.size()));
+                for (iterator.seekForPrev(Table.SEGMENT.getEndKey().toByteArray());
+                        iterator.isValid();
+                        iterator.prev()) {
+                    ByteString key = ByteString.copyFrom(iterator.key());
+                    if (ByteString.unsignedLexicographicalComparator().compare(key, Table.SEGMENT.getFirstKey()) < 0) {
+                        break;
+                    }
+                    marks.raiseMark(key);
+                    iterator.seek(SegmentKeys.getOriginPrefix(key).toByteArray());
                     iterator.status();
                 }
                 iterator.status();
             }
             return marks;
         });
+    }
+
+    void writeRows(List<Row> rows, LogPosition position) {
+        write(
+                batch -> {
+                    for (Row row : rows) {
+                        batch.write(row.key(), row.value());
+                    }
+                },
+                position);
     }
 
     /** Writes {@code content} and {@code position} atomically. They are durable after {@link #flush}. */
@@ -157,7 +206,7 @@ final class Database implements AutoCloseable {
         callNative(() -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
-                content.addTo(batch, blocks);
+                content.addTo(new Batch(batch));
                 batch.put(POSITION_KEY, positionValue);
                 rocks.write(writeOptions, batch);
                 return true;
@@ -175,63 +224,88 @@ final class Database implements AutoCloseable {
         });
     }
 
+    /** Merges the oldest uncompressed files of blocks into a compressed one, if there are {@code minFileCount}, and returns whether it did. */
+    boolean mergeBlockFiles(int minFileCount) {
+        return callNative(() -> {
+            List<LevelMetaData> levels =
+                    rocks.getColumnFamilyMetaData(families.getLast()).levels();
+            List<SstFileMetaData> newFiles = levels.get(1).files();
+            List<SstFileMetaData> mergedFiles = levels.getLast().files();
+            if (newFiles.size() < minFileCount) {
+                return false;
+            }
+            List<SstFileMetaData> inputs =
+                    new ArrayList<>(newFiles.subList(0, Math.min(newFiles.size(), MAX_MERGED_FILE_COUNT)));
+            if (!mergedFiles.isEmpty() && mergedFiles.getLast().size() < TARGET_MERGED_FILE_BYTES) {
+                inputs.add(mergedFiles.getLast());
+            }
+            try (CompactionOptions compaction =
+                    new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
+                rocks.compactFiles(
+                        compaction,
+                        families.getLast(),
+                        Lists.transform(inputs, SstFileMetaData::fileName),
+                        levels.getLast().level(),
+                        0,
+                        null);
+                return true;
+            } catch (RocksDBException exception) {
+                // RocksDB refuses while one of its own compactions uses the same levels. The next step tries again.
+                if (exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Aborted) {
+                    return false;
+                }
+                throw exception;
+            }
+        });
+    }
+
+    void reclaimDeletedBlocks() {
+        callNative(() -> {
+            rocks.compactRange(families.getLast());
+            return true;
+        });
+    }
+
     /** Returns null if the answer needs a disk read. */
     @Nullable
     Lookup lookUpInMemory(byte[] key) {
         // Most keys are new, and the call without a holder costs a fraction of the other, which looks up classes by
         // name.
         Holder<byte[]> value = new Holder<>();
-        if (callNative(() -> rocks.keyMayExist(key, null) && rocks.keyMayExist(key, value))) {
+        if (callNative(
+                () -> rocks.keyMayExist(getFamily(key), key, null) && rocks.keyMayExist(getFamily(key), key, value))) {
             return value.getValue() == null ? null : Lookup.of(value.getValue());
         }
-        return HighWaterMarks.isInSequence(key) ? lookUpInCachedBlocks(key) : Lookup.ABSENT;
+        return Lookup.ABSENT;
     }
 
-    private @Nullable Lookup lookUpInCachedBlocks(byte[] key) {
-        Optional<Lookup> result = callNative(() -> {
-            try (ReadOptions readOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
-                return Optional.of(Lookup.of(blocks.findValue(readOptions, key)));
-            } catch (RocksDBException exception) {
-                if (exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Incomplete) {
-                    return Optional.empty();
-                }
-                throw exception;
-            }
-        });
-        return result.orElse(null);
-    }
-
-    /** {@code snapshot} is null for the latest value. */
+    /** {@code snapshot} is null for the latest value. Only then does the lookup fill the cache. */
     Lookup lookUp(byte[] key, @Nullable Snapshot snapshot) {
         return callNative(() -> {
             try (ReadOptions readOptions = snapshot == null ? new ReadOptions() : createReadOptions(snapshot)) {
-                byte[] value = rocks.get(readOptions, key);
-                return Lookup.of(
-                        value == null && HighWaterMarks.isInSequence(key) ? blocks.findValue(readOptions, key) : value);
+                return Lookup.of(rocks.get(getFamily(key), readOptions, key));
             }
         });
     }
 
-    /** As {@link BlockTable#readPage}, without filling the cache. */
-    List<Row> readBlockPage(Snapshot snapshot, byte[] fromKey, byte[] toKey, int minBytes) {
-        return callNative(() -> {
-            try (ReadOptions readOptions = createReadOptions(snapshot).setFillCache(false)) {
-                return blocks.readPage(readOptions, fromKey, toKey, minBytes);
-            }
-        });
-    }
-
-    /** Returns the first single rows of {@code [fromKey, toKey)}, without filling the cache. It is empty only at the end. */
+    /** Returns the first rows of {@code [fromKey, toKey)}, and fewer than {@code maxRowCount} if they are large. It is empty only at the end. */
     List<Row> readPage(Snapshot snapshot, byte[] fromKey, byte[] toKey, int maxRowCount) {
+        List<Row> rows = readFamilyPage(snapshot, fromKey, toKey, maxRowCount);
+        return rows.isEmpty() && isBlockKey(fromKey) && !isBlockKey(toKey)
+                ? readFamilyPage(snapshot, BLOCK_END_KEY, toKey, maxRowCount)
+                : rows;
+    }
+
+    private List<Row> readFamilyPage(Snapshot snapshot, byte[] fromKey, byte[] toKey, int maxRowCount) {
+        int maxBytes = Math.min(MAX_PAGE_BYTES, maxRowCount * PAGE_BYTES_PER_ROW);
         return callNative(() -> {
             try (Slice upperBound = new Slice(toKey);
-                    ReadOptions readOptions =
-                            createReadOptions(snapshot).setFillCache(false).setIterateUpperBound(upperBound);
-                    RocksIterator iterator = rocks.newIterator(readOptions)) {
+                    ReadOptions readOptions = createReadOptions(snapshot).setIterateUpperBound(upperBound);
+                    RocksIterator iterator = rocks.newIterator(getFamily(fromKey), readOptions)) {
                 List<Row> rows = new ArrayList<>();
                 int byteCount = 0;
                 for (iterator.seek(fromKey);
-                        rows.size() < maxRowCount && byteCount < MAX_PAGE_BYTES && iterator.isValid();
+                        rows.size() < maxRowCount && byteCount < maxBytes && iterator.isValid();
                         iterator.next()) {
                     rows.add(new Row(iterator.key(), iterator.value()));
                     byteCount += rows.getLast().getSize();
@@ -246,7 +320,7 @@ final class Database implements AutoCloseable {
         if (!snapshots.contains(snapshot)) {
             throw new ClosedException();
         }
-        return new ReadOptions().setSnapshot(snapshot);
+        return new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     }
 
     Snapshot createSnapshot() {

@@ -2,14 +2,11 @@ package io.bwbroker.raft.storage;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Fills a new database in the background. An invalid chunk fails this import but not the store. */
@@ -22,7 +19,7 @@ final class RocksImport implements ReplicaStore.Import {
     private boolean finished;
     // Used on the worker.
     private @Nullable Database database;
-    private final HighWaterMarks marks = new HighWaterMarks();
+
     private boolean failed;
 
     /** {@code worker} is serial. {@code onInstalled} runs on the state thread, once the replacement is durable. */
@@ -39,15 +36,15 @@ final class RocksImport implements ReplicaStore.Import {
 
     @Override
     public CompletableFuture<Void> addChunk(ByteString data) {
-        return runStep(() -> writeRows(ChunkCodec.decodeRows(data), LogPosition.START), () -> {});
+        return runStep(() -> getDatabase().writeRows(ChunkCodec.decodeRows(data), LogPosition.START), () -> {});
     }
 
     @Override
     public CompletableFuture<Void> install(LogPosition position) {
         CompletableFuture<Void> result = runStep(
                 () -> {
-                    writeRows(List.of(), position);
-                    SegmentMigration.moveSegments(getDatabase(), position);
+                    getDatabase().writeRows(List.of(), position);
+                    StoreMigration.migrateRows(getDatabase(), position);
                     getDatabase().flush();
                     directory.setCurrentDatabase(getDatabase());
                 },
@@ -88,19 +85,6 @@ final class RocksImport implements ReplicaStore.Import {
             });
         });
         return result;
-    }
-
-    private void writeRows(List<Row> rows, LogPosition position) {
-        Map<ByteString, List<Row>> rowsByPrefix =
-                rows.stream().collect(Collectors.groupingBy(row -> HighWaterMarks.getPrefix(row.key())));
-        Database.BatchContent content = (batch, blocks) -> {
-            for (Map.Entry<ByteString, List<Row>> group : rowsByPrefix.entrySet()) {
-                byte[] lastKey =
-                        Collections.max(group.getValue(), Row.KEY_ORDER).key();
-                blocks.putRows(batch, group.getValue(), marks.raiseMark(group.getKey(), lastKey));
-            }
-        };
-        getDatabase().write(content, position);
     }
 
     private Database getDatabase() {

@@ -12,17 +12,20 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RateLimiter;
 
-/** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md, journal/appending-store.md). */
+/** Tunes RocksDB for a small process that shares its disk with many others (journal/history-store.md, journal/ledger.md). */
 final class RocksOptions implements AutoCloseable {
     /** Pinned, so that a newer library keeps writing files that the previous release can read. */
     private static final int TABLE_FORMAT_VERSION = 7;
 
+    /** RocksDB reserves 10 for other files. It opens table files on demand, and closes the least recently used. */
+    static final int MAX_OPEN_FILE_COUNT = 42;
+
     private static final long MEMTABLE_BYTES = 4 << 20;
     private static final long BLOCK_CACHE_BYTES = 2 << 20;
     private static final double FILTER_BITS_PER_KEY = 12;
-    private static final long WRITE_BYTES_PER_S = 48 << 20;
+    private static final long WRITE_BYTES_PER_S = 128 << 20;
     /** A short period keeps each burst of flush and compaction writes below 1 MiB. */
-    private static final long RATE_LIMIT_PERIOD_US = 20_000;
+    private static final long RATE_LIMIT_PERIOD_US = 7_000;
 
     final DBOptions databaseOptions;
     final ColumnFamilyOptions rowOptions;
@@ -40,7 +43,9 @@ final class RocksOptions implements AutoCloseable {
                     .setMemtableWholeKeyFiltering(true)
                     .setMemtablePrefixBloomSizeRatio(0.02)
                     // Its flushes are small, and level compaction would rewrite all of level 1 for every few.
-                    .setCompactionStyle(CompactionStyle.UNIVERSAL);
+                    .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                    .setLevel0FileNumCompactionTrigger(8)
+                    .setCompressionType(CompressionType.LZ4_COMPRESSION);
             blockOptions = configureFamily(createOptionsWithoutRewrites(), createTableConfig(cache));
         }
     }
@@ -53,6 +58,8 @@ final class RocksOptions implements AutoCloseable {
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(2)
                 .setMaxFileOpeningThreads(1)
+                .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+                .setTableCacheNumshardbits(0)
                 .setBytesPerSync(512 << 10)
                 .setCompactionReadaheadSize(256 << 10)
                 .setWritableFileMaxBufferSize(256 << 10)
@@ -73,22 +80,27 @@ final class RocksOptions implements AutoCloseable {
                 .setBlockSize(16 << 10);
     }
 
-    /** By default RocksDB rewrites old files, and each file of the last level once, to clear its sequence numbers. */
+    /**
+     * Blocks arrive in key order, so their files move to level 1 unchanged, and stay there for {@link BlockMerger}. By default RocksDB
+     * would rewrite old files, and each file of the last level once, to clear its sequence numbers.
+     */
     private static ColumnFamilyOptions createOptionsWithoutRewrites() {
         Properties properties = new Properties();
         properties.setProperty("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
         return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
-                .setTtl(0);
+                .setTtl(0)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(1)
+                .setLevelCompactionDynamicLevelBytes(false)
+                .setMaxBytesForLevelBase(1L << 40);
     }
 
     private static ColumnFamilyOptions configureFamily(ColumnFamilyOptions options, BlockBasedTableConfig tableConfig) {
         return options.setTableFormatConfig(tableConfig)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(4)
                 .setArenaBlockSize(128 << 10)
-                .setTargetFileSizeBase(8 << 20)
-                .setLevel0FileNumCompactionTrigger(8);
+                .setTargetFileSizeBase(256 << 20);
     }
 
     @Override

@@ -4,10 +4,11 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.bwbroker.core.model.store.EncodedMessage;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,7 +27,6 @@ import org.rocksdb.Snapshot;
 final class RocksSnapshot implements StoreSnapshot {
     private static final int FIRST_PAGE_ROW_COUNT = 64;
     private static final int MAX_PAGE_ROW_COUNT = 4096;
-    private static final int TYPICAL_ROW_BYTES = 64;
 
     private final Database database;
     private final Snapshot snapshot;
@@ -64,14 +64,17 @@ final class RocksSnapshot implements StoreSnapshot {
         byte[] value = change.serializedValue();
         MessageLite message = change.message();
         if (message != null) {
-            return (T) EncodedMessage.decode(message);
+            return (T) message;
         }
         return value == null ? null : parseValue(database, value, parser);
     }
 
     static <T extends MessageLite> T parseValue(Database database, byte[] value, Parser<T> parser) {
         try {
-            return parser.parseFrom(value);
+            // Without aliasing, the parser would copy each block.
+            CodedInputStream input = UnsafeByteOperations.unsafeWrap(value).newCodedInput();
+            input.enableAliasing(true);
+            return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException exception) {
             throw database.reportFailure(new CorruptDataException(
                     "store has a malformed value: directory=" + database.getDirectory(), exception));
@@ -104,12 +107,8 @@ final class RocksSnapshot implements StoreSnapshot {
             return null;
         }
         // In order of precedence.
-        List<PeekingIterator<Row>> sources = List.of(
-                Iterators.peekingIterator(sortChanges(fromKey, toKey)),
-                new PagedRows(fromKey, (key, rowCount) -> database.readPage(snapshot, key, toKey, rowCount)),
-                new PagedRows(
-                        fromKey,
-                        (key, rowCount) -> database.readBlockPage(snapshot, key, toKey, rowCount * TYPICAL_ROW_BYTES)));
+        List<PeekingIterator<Row>> sources =
+                List.of(Iterators.peekingIterator(sortChanges(fromKey, toKey)), new PagedRows(fromKey, toKey));
         for (Row row = pollLeastRow(sources); row != null; row = pollLeastRow(sources)) {
             if (!Row.isTombstone(row.value()) && !visitor.test(row)) {
                 return row;
@@ -135,35 +134,33 @@ final class RocksSnapshot implements StoreSnapshot {
     }
 
     private Iterator<Row> sortChanges(byte[] fromKey, byte[] toKey) {
-        NavigableMap<byte[], WriteBuffer.Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-        overlays.forEach(overlay -> overlay.collectChanges(fromKey, toKey, changes));
+        NavigableMap<ByteString, WriteBuffer.Change> changes =
+                new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        overlays.forEach(
+                overlay -> overlay.collectChanges(ByteString.copyFrom(fromKey), ByteString.copyFrom(toKey), changes));
         return Iterators.transform(changes.entrySet().iterator(), change -> {
             byte[] value = change.getValue().toByteArray();
-            return value == null ? Row.createTombstone(change.getKey()) : new Row(change.getKey(), value);
+            byte[] key = change.getKey().toByteArray();
+            return value == null ? Row.createTombstone(key) : new Row(key, value);
         });
     }
 
-    private interface PageReader {
-        /** Returns about {@code rowCount} rows from {@code fromKey} on, and none only at the end. */
-        List<Row> readPage(byte[] fromKey, int rowCount);
-    }
-
     /** Iterates over a key range in pages of growing size. */
-    private static final class PagedRows extends AbstractIterator<Row> implements PeekingIterator<Row> {
-        private final PageReader reader;
+    private final class PagedRows extends AbstractIterator<Row> implements PeekingIterator<Row> {
+        private final byte[] toKey;
         private byte[] nextKey;
         private int pageRowCount = FIRST_PAGE_ROW_COUNT;
         private Iterator<Row> page = Collections.emptyIterator();
 
-        PagedRows(byte[] fromKey, PageReader reader) {
+        PagedRows(byte[] fromKey, byte[] toKey) {
             this.nextKey = fromKey;
-            this.reader = reader;
+            this.toKey = toKey;
         }
 
         @Override
         protected @Nullable Row computeNext() {
             if (!page.hasNext()) {
-                List<Row> rows = reader.readPage(nextKey, pageRowCount);
+                List<Row> rows = database.readPage(snapshot, nextKey, toKey, pageRowCount);
                 if (rows.isEmpty()) {
                     return endOfData();
                 }

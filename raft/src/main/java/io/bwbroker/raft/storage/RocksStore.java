@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.model.store.KeyValueView;
-import io.bwbroker.core.model.store.StoreKeys;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +21,10 @@ import org.jspecify.annotations.Nullable;
  * background thread together with its log position. After a failure on any thread, every call throws.
  */
 public final class RocksStore implements ReplicaStore {
-    /**
-     * A batch ends when either its appended rows or its other changes reach this size. Every batch writes the witnesses and
-     * the holds in flight, so their size must not shorten it (journal/cpu-per-setup.md).
-     */
-    private static final long BATCH_BYTES = 448 << 10;
+    /** Each batch is a checkpoint, which writes the witnesses and the incomplete parts of the ledger again (journal/ledger.md). */
+    private static final long BATCH_BYTES = 1 << 20;
     /** {@link #markApplied} blocks while more than this waits for the writer. */
     private static final long MAX_QUEUED_BYTES = 4 << 20;
-
-    /** The nodes of a local cluster share their cores, and are told that they have two. */
-    private static final int MIN_CORE_COUNT_FOR_MESSAGE_ARENA = 4;
 
     private record QueuedBatch(WriteBuffer buffer, CompletableFuture<Void> written) {}
 
@@ -39,7 +32,7 @@ public final class RocksStore implements ReplicaStore {
 
     private final StoreDirectory directory;
     private final Executor stateThread;
-    private final Supplier<RowArena> arenaFactory;
+    private final BlockMerger merger;
     private final FailureLatch failureLatch;
     private final ExecutorService writer = BackgroundThreads.createSerialExecutor("store-writer");
     private final ExecutorService prefetcher = BackgroundThreads.createSerialExecutor("store-prefetcher");
@@ -48,10 +41,10 @@ public final class RocksStore implements ReplicaStore {
 
     private final List<QueuedBatch> queuedBatches = new ArrayList<>();
     private final List<CompletableFuture<LogPosition>> requestedFlushes = new ArrayList<>();
-    private Database database;
+    private volatile Database database;
     private HighWaterMarks marks;
-    private WriteBuffer buffer;
-    private RowArena spareArena;
+    private WriteBuffer buffer = new WriteBuffer();
+    private @Nullable Runnable deferredWriter;
     private LogPosition appliedPosition;
     private long queuedByteCount;
     private boolean hasUnmarkedWrites;
@@ -64,27 +57,24 @@ public final class RocksStore implements ReplicaStore {
      * @throws CorruptDataException if the store is damaged, or was found damaged while it was last open
      */
     public static RocksStore open(Path directory, Executor stateThread) {
-        boolean hasOwnCores = Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT_FOR_MESSAGE_ARENA;
-        return new RocksStore(directory, stateThread, hasOwnCores ? MessageArena::new : SerializedArena::new);
+        return new RocksStore(directory, stateThread, BlockMerger.IDLE_INTERVAL);
     }
 
-    RocksStore(Path path, Executor stateThread, Supplier<RowArena> arenaFactory) {
-        this.arenaFactory = arenaFactory;
-        buffer = new WriteBuffer(arenaFactory.get());
-        spareArena = arenaFactory.get();
+    RocksStore(Path path, Executor stateThread, Duration idleInterval) {
         this.stateThread = stateThread;
         failureLatch = new FailureLatch(stateThread);
         directory = new StoreDirectory(path, failureLatch);
         try {
             database = directory.openCurrentDatabase();
             appliedPosition = database.verifyAndReadPosition();
-            SegmentMigration.moveSegments(database, appliedPosition);
+            StoreMigration.migrateRows(database, appliedPosition);
             marks = database.readMarks();
         } catch (RuntimeException exception) {
             directory.close();
             throw exception;
         }
         directory.enableFailureReports();
+        merger = new BlockMerger(idleInterval, fileCount -> database.mergeBlockFiles(fileCount), this::runUnlessFailed);
     }
 
     @Override
@@ -108,7 +98,7 @@ public final class RocksStore implements ReplicaStore {
 
     private boolean isAboveMark(ByteString key) {
         failureLatch.throwIfFailed();
-        return marks.isAboveMark(key.toByteArray());
+        return marks.isAboveMark(key);
     }
 
     private WriteBuffer.@Nullable Change findChange(ByteString key) {
@@ -124,10 +114,7 @@ public final class RocksStore implements ReplicaStore {
         if (lastLookup != null && lastLookup.key().equals(key)) {
             return lastLookup.result();
         }
-        // Attempts on different paths overtake each other, so a new key is often just below its mark.
-        byte[] keyBytes = key.toByteArray();
-        Database.Lookup result =
-                buffer.isAboveFloor(keyBytes) ? Database.Lookup.ABSENT : database.lookUpInMemory(keyBytes);
+        Database.Lookup result = database.lookUpInMemory(key.toByteArray());
         lastLookup = result == null ? null : new CachedLookup(key, result);
         return result;
     }
@@ -135,9 +122,10 @@ public final class RocksStore implements ReplicaStore {
     @Override
     public void prefetch(ByteString key, Runnable onLoaded) {
         Database source = database;
-        // The database reports a failure itself, and the get that follows throws it.
-        CompletableFuture.runAsync(() -> source.lookUp(key.toByteArray(), null), prefetcher)
-                .whenComplete((_, _) -> stateThread.execute(onLoaded));
+        prefetcher.execute(() -> {
+            runUnlessFailed(() -> source.lookUp(key.toByteArray(), null));
+            stateThread.execute(onLoaded);
+        });
     }
 
     @Override
@@ -149,48 +137,48 @@ public final class RocksStore implements ReplicaStore {
     }
 
     @Override
-    public void append(ByteString key, MessageLite value) {
-        buffer.appendRow(key.toByteArray(), value, marks);
-        markWritten();
-    }
-
-    @Override
     public void putFinal(ByteString key, MessageLite value) {
-        if (StoreKeys.hasSequences(key.byteAt(0))) {
-            put(key, value);
-        } else {
-            buffer.removeChange(key);
-            append(key, value);
-        }
+        addChange(key, null, value.toByteArray(), false);
     }
 
     @Override
     public void insert(ByteString key, MessageLite value) {
-        addChange(key, value, true);
+        addChange(key, value, null, true);
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
-        addChange(key, value, false);
+        addChange(key, value, null, false);
     }
 
     @Override
     public void delete(ByteString key) {
-        addChange(key, null, false);
+        addChange(key, null, null, false);
     }
 
-    private void addChange(ByteString key, @Nullable MessageLite value, boolean insert) {
-        if (StoreKeys.hasSequences(key.byteAt(0))) {
-            byte[] keyBytes = key.toByteArray();
-            marks.raiseMark(HighWaterMarks.getPrefix(keyBytes), keyBytes);
-        }
-        buffer.addChange(key, value, insert);
-        markWritten();
-    }
-
-    private void markWritten() {
+    private void addChange(
+            ByteString key, @Nullable MessageLite message, byte @Nullable [] serializedValue, boolean insert) {
+        marks.raiseMark(key);
+        buffer.addChange(key, message, serializedValue, insert);
         hasUnmarkedWrites = true;
         lastLookup = null;
+    }
+
+    @Override
+    public void deferWrites(Runnable newWriter) {
+        deferredWriter = newWriter;
+        hasUnmarkedWrites = true;
+    }
+
+    /** The deferred writes belong to the entries that have been applied, so they need no further mark. */
+    private void runDeferredWrites() {
+        Runnable task = deferredWriter;
+        if (task != null) {
+            deferredWriter = null;
+            boolean unmarked = hasUnmarkedWrites;
+            task.run();
+            hasUnmarkedWrites = unmarked;
+        }
     }
 
     @Override
@@ -199,21 +187,21 @@ public final class RocksStore implements ReplicaStore {
         hasUnmarkedWrites = false;
         if (!requestedFlushes.isEmpty()) {
             startRequestedFlushes();
-        } else if (buffer.hasReached(BATCH_BYTES)) {
+        } else if (buffer.getByteCount() >= BATCH_BYTES) {
             queueBuffer();
         }
         while (!queuedBatches.isEmpty()
                 && (queuedBatches.getFirst().written().isDone() || queuedByteCount > MAX_QUEUED_BYTES)) {
             queuedBatches.getFirst().written().join();
             failureLatch.throwIfFailed();
-            WriteBuffer written = queuedBatches.removeFirst().buffer();
-            queuedByteCount -= written.getByteCount();
-            spareArena = written.getArena().recycle(3 * BATCH_BYTES);
+            queuedByteCount -= queuedBatches.removeFirst().buffer().getByteCount();
         }
         failureLatch.throwIfFailed();
     }
 
     private CompletableFuture<Void> queueBuffer() {
+        runDeferredWrites();
+        merger.markBusy();
         Database target = database;
         WriteBuffer batch = buffer;
         LogPosition position = appliedPosition;
@@ -221,17 +209,18 @@ public final class RocksStore implements ReplicaStore {
                 CompletableFuture.runAsync(() -> runUnlessFailed(() -> target.write(batch, position)), writer);
         queuedBatches.add(new QueuedBatch(batch, written));
         queuedByteCount += batch.getByteCount();
-        buffer = new WriteBuffer(spareArena);
-        spareArena = arenaFactory.get();
+        buffer = new WriteBuffer();
         return written;
     }
 
-    /** A batch after a failed one must not be written: its position would cover the missing changes. */
+    /** Runs a background task, whose failure stops the node. No batch follows a failed one: its position would cover the missing changes. */
     private void runUnlessFailed(Runnable task) {
         try {
             if (!failureLatch.hasFailed()) {
                 task.run();
             }
+        } catch (Database.ClosedException _) {
+            // An import has replaced the content. Only a follower imports, and nothing on it waits for a read.
         } catch (RuntimeException | Error exception) {
             failureLatch.reportFailure(exception);
         }
@@ -280,16 +269,21 @@ public final class RocksStore implements ReplicaStore {
     @Override
     public <T> void readInBackground(Function<KeyValueView, T> query, Consumer<T> onResult) {
         StoreSnapshot snapshot = openSnapshot();
-        // The database reports a failure itself.
-        CompletableFuture.supplyAsync(() -> query.apply(snapshot), maintenance)
-                .whenComplete((_, _) -> snapshot.close())
-                .thenAcceptAsync(onResult, stateThread);
+        maintenance.execute(() -> {
+            try (snapshot) {
+                runUnlessFailed(() -> {
+                    T result = query.apply(snapshot);
+                    stateThread.execute(() -> onResult.accept(result));
+                });
+            }
+        });
     }
 
     /** Reads of the snapshot throw {@link IllegalStateException} after an import is installed or the store is closed. */
     @Override
     public StoreSnapshot openSnapshot() {
         failureLatch.throwIfFailed();
+        runDeferredWrites();
         List<WriteBuffer> overlays = new ArrayList<>();
         queuedBatches.forEach(batch -> overlays.add(batch.buffer().createView()));
         overlays.add(buffer.createView());
@@ -314,7 +308,8 @@ public final class RocksStore implements ReplicaStore {
         });
         database = newDatabase;
         marks = newDatabase.readMarks();
-        buffer = new WriteBuffer(arenaFactory.get());
+        buffer = new WriteBuffer();
+        deferredWriter = null;
         queuedBatches.clear();
         queuedByteCount = 0;
         lastLookup = null;
@@ -332,6 +327,7 @@ public final class RocksStore implements ReplicaStore {
             queueBuffer();
         }
         try (directory) {
+            merger.close();
             prefetcher.close();
             writer.close();
             maintenance.close();

@@ -9,6 +9,7 @@ import java.util.List;
 
 /** A key and its serialized value. */
 record Row(byte[] key, byte[] value) {
+
     static final Comparator<Row> KEY_ORDER = (first, second) -> Arrays.compareUnsigned(first.key, second.key);
 
     /** Returns a row that hides {@code key}. Its value is no message, because no field has the tag 0. */
@@ -47,23 +48,6 @@ record Row(byte[] key, byte[] value) {
         List<Row> rows = new ArrayList<>();
         while (input.hasRemaining()) {
             rows.add(new Row(readField(input), readField(input)));
-        }
-        return rows;
-    }
-
-    /** As {@link #decodeRows(ByteBuffer)}, for sorted rows. It copies only those in {@code [fromKey, toKey)}. */
-    static List<Row> decodeRange(ByteBuffer input, byte[] fromKey, byte[] toKey) {
-        List<Row> rows = new ArrayList<>();
-        while (input.hasRemaining()) {
-            byte[] key = readField(input);
-            if (Arrays.compareUnsigned(key, toKey) >= 0) {
-                break;
-            } else if (Arrays.compareUnsigned(key, fromKey) >= 0) {
-                rows.add(new Row(key, readField(input)));
-            } else {
-                int length = readLength(input);
-                input.position(input.position() + length);
-            }
         }
         return rows;
     }

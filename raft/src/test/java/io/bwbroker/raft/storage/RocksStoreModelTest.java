@@ -17,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -29,16 +28,7 @@ class RocksStoreModelTest {
     private final TestStateThread stateThread = new TestStateThread();
 
     @Property(tries = 8, shrinking = ShrinkingMode.OFF)
-    void matchesASortedMapWithSerializedRows(@ForAll long seed) throws IOException {
-        compareWithASortedMap(seed, SerializedArena::new);
-    }
-
-    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
-    void matchesASortedMapWithMessages(@ForAll long seed) throws IOException {
-        compareWithASortedMap(seed, MessageArena::new);
-    }
-
-    private void compareWithASortedMap(long seed, Supplier<RowArena> arenaFactory) throws IOException {
+    void matchesASortedMap(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         NavigableMap<Integer, StringValue> model = new TreeMap<>();
         Map<Long, NavigableMap<Integer, StringValue>> modelByOffset = new HashMap<>(Map.of(0L, new TreeMap<>()));
@@ -46,7 +36,7 @@ class RocksStoreModelTest {
         Set<Integer> writtenIndexes = new HashSet<>();
         long flushedOffset = 0;
         try (TestDirectory directory = TestDirectory.create()) {
-            RocksStore store = new RocksStore(directory.path(), stateThread, arenaFactory);
+            RocksStore store = RocksStore.open(directory.path(), stateThread);
             for (long offset = 1; offset <= 150; offset++) {
                 writeRandomly(store, model, writtenIndexes, (int) offset, random);
                 checkView(store, model, random);
@@ -62,7 +52,7 @@ class RocksStoreModelTest {
                 }
                 if (action <= 1) {
                     store.close();
-                    store = new RocksStore(directory.path(), stateThread, arenaFactory);
+                    store = RocksStore.open(directory.path(), stateThread);
                     assertThat(store.getAppliedPosition().offset()).isGreaterThanOrEqualTo(flushedOffset);
                     model = new TreeMap<>(
                             modelByOffset.get(store.getAppliedPosition().offset()));
@@ -80,10 +70,10 @@ class RocksStoreModelTest {
         }
     }
 
-    /** The keys ascend with {@code index}, through a sequence, an unordered table and three named sequences. */
+    /** The keys ascend with {@code index}, through the blocks, a plain table and the segments of three origins. */
     private static ByteString createKey(int index) {
         if (index < 2 * KEY_COUNT / 5) {
-            return (index < KEY_COUNT / 5 ? Table.CHARGE : Table.HOLD).createKey(index);
+            return (index < KEY_COUNT / 5 ? Table.BLOCK : Table.HOLD).createKey(index);
         }
         return Table.SEGMENT.createKey(Attempt.newBuilder()
                 .setSequence(index)
@@ -102,7 +92,7 @@ class RocksStoreModelTest {
             store.isResident(key);
             if (writtenIndexes.add(index) && random.nextInt(4) != 0) {
                 model.put(index, value);
-                store.append(key, value);
+                store.insert(key, value);
             } else if (random.nextInt(3) == 0) {
                 model.remove(index);
                 store.delete(key);

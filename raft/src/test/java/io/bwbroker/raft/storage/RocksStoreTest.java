@@ -36,7 +36,7 @@ class RocksStoreTest {
 
     private static void writeRows(RocksStore store, int fromSeq, int toSeq) {
         for (int seq = fromSeq; seq < toSeq; seq++) {
-            store.append(Table.CHARGE.createKey(seq), StringValue.of("charge-" + seq));
+            store.insert(Table.CHARGE.createKey(seq), StringValue.of("charge-" + seq));
             store.markApplied(new LogPosition(seq + 1, 1));
         }
     }
@@ -73,16 +73,43 @@ class RocksStoreTest {
     }
 
     @Test
-    void appendedRowsOfSeveralTablesShareABatch() {
-        List<Table> tables = List.of(Table.CHARGE, Table.DECISION, Table.SEGMENT);
+    void rowsOfSeveralTablesShareABatch() {
+        List<Table> tables = List.of(Table.CHARGE, Table.BLOCK, Table.SEGMENT);
         try (RocksStore store = openStore()) {
-            tables.forEach(table -> store.append(table.createKey(1), StringValue.of(table.name())));
+            tables.forEach(table -> store.insert(table.createKey(1), StringValue.of(table.name())));
             store.markApplied(new LogPosition(1, 1));
         }
         try (RocksStore store = openStore()) {
             for (Table table : tables) {
                 assertThat(store.get(table.createKey(1), StringValue.parser())).isEqualTo(StringValue.of(table.name()));
             }
+        }
+    }
+
+    @Test
+    void failedQueryStopsTheStore() {
+        try (RocksStore store = openStore()) {
+            store.readInBackground(
+                    _ -> {
+                        throw new IllegalArgumentException("injected failure");
+                    },
+                    _ -> {});
+            assertThatThrownBy(() -> stateThread.runUntil(() -> false)).hasMessage("injected failure");
+            assertThatThrownBy(store::getAppliedPosition).hasMessage("injected failure");
+        }
+    }
+
+    @Test
+    void deferredWritesPrecedeASnapshotAndAClose() {
+        try (RocksStore store = openStore()) {
+            store.deferWrites(() -> store.put(Table.CHARGE.createKey(0), StringValue.of("charge-0")));
+            store.markApplied(new LogPosition(1, 1));
+            assertThat(countRows(store)).isOne();
+            store.deferWrites(() -> store.put(Table.CHARGE.createKey(1), StringValue.of("charge-1")));
+            store.markApplied(new LogPosition(2, 1));
+        }
+        try (RocksStore store = openStore()) {
+            assertThat(countRows(store)).isEqualTo(2);
         }
     }
 
@@ -214,10 +241,10 @@ class RocksStoreTest {
     void otherFormatVersionIsNotReportedAsCorruption() {
         createStore();
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            metadata.write("version", Ints.toByteArray(3));
+            metadata.write("version", Ints.toByteArray(4));
         }
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("formatVersion=3");
+                .hasMessageContaining("formatVersion=4");
     }
 }

@@ -42,7 +42,9 @@ final class TransitLog {
 
     /** Adds the attempts of the new holds to {@code attempts}. */
     byte[] createEntry(int setupCount, List<ByteString> attempts) {
-        LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(DomainState.FORMAT_VERSION);
+        LogEntry.Builder entry = LogEntry.newBuilder()
+                .setFormatVersion(DomainState.FORMAT_VERSION)
+                .setTimeMs(START_S * 1000 + holdCount / 3);
         while (commitCount < holdCount) {
             entry.addRecords(LogRecord.newBuilder()
                     .setCommit(CommitRecord.newBuilder()
@@ -96,7 +98,11 @@ final class TransitLog {
                         .setMbps(attempt.getMbps())
                         .setStartS(startS)
                         .setEndS(attempt.getEndS())
-                        .setUpstreamDomain(upstream))
+                        .setUpstreamDomain(upstream)
+                        .setIngress("l117")
+                        .setEgress("l342")
+                        .setAttemptTerm(1)
+                        .setAttemptSequence(attempt.getSequence()))
                 .setOffer(createOffer())
                 .setUpstreamDomain(upstream)
                 .setDownstreamDomain(downstream)

@@ -10,7 +10,6 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LedgerEntry;
@@ -203,17 +202,22 @@ public final class RecoveryChecker implements Observer {
 
     private void loadRows(KeyValueStore store, DomainModel model) {
         loadTable(store, Table.CONFIG, DomainConfig.parser(), model);
-        loadTable(store, Table.ALLOCATION, Allocation.parser(), model);
-        loadTable(store, Table.CHARGE, LedgerEntry.parser(), model);
+        History history = new History(store);
+        applyRows(Table.ALLOCATION, rows -> history.scanAllocations(0, rows::add), model);
+        applyRows(Table.CHARGE, rows -> history.scanCharges(0, rows::add), model);
         loadTable(store, Table.CREDIT, LedgerEntry.parser(), model);
         loadTable(store, Table.RESERVATION, Reservation.parser(), model);
     }
 
-    /** The model needs only the table of a key, and that keys differ. */
     private static void loadTable(
             KeyValueStore store, Table table, Parser<? extends MessageLite> parser, DomainModel model) {
+        applyRows(table, rows -> store.scan(table.getFirstKey(), table.getEndKey(), parser, rows::add), model);
+    }
+
+    /** The model needs only the table of a key, and that keys differ. */
+    private static void applyRows(Table table, Consumer<List<MessageLite>> reader, DomainModel model) {
         List<MessageLite> rows = new ArrayList<>();
-        store.scan(table.getFirstKey(), table.getEndKey(), parser, rows::add);
+        reader.accept(rows);
         for (int i = 0; i < rows.size(); i++) {
             model.apply(new Write(table.createKey(i), rows.get(i)), 0);
         }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The entries that any node of one domain has applied, with their effects. It checks that all replicas agree. */
 public final class CommittedLog {
@@ -20,7 +21,7 @@ public final class CommittedLog {
     private final List<Entry> entries = new ArrayList<>();
     private final Consumer<List<Write>> listener;
 
-    /** {@code listener} receives the writes of each entry once, when the first node has applied it. */
+    /** {@code listener} receives the visible writes of each entry once, when the first node has applied it. */
     CommittedLog(Consumer<List<Write>> listener) {
         this.listener = listener;
     }
@@ -34,10 +35,11 @@ public final class CommittedLog {
         entries.subList(index, entries.size()).clear();
     }
 
-    void recordApplication(SimulatedNode node, int index, byte[] content, List<Write> writes) {
+    void recordApplication(
+            SimulatedNode node, int index, byte[] content, List<Write> writes, Supplier<List<Write>> visibleWrites) {
         if (index == entries.size()) {
             entries.add(new Entry(content, writes));
-            listener.accept(writes);
+            listener.accept(visibleWrites.get());
             return;
         }
         Entry expected = entries.get(index);

@@ -6,17 +6,22 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.bwbroker.core.model.store.EncodedMessage;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The store as a broker sees it: it records the writes of each entry, and reports random keys as not resident. */
-final class ObservedStore implements KeyValueStore {
+final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     /** Sorts after every table. The count is in the store so that it travels with snapshots. */
     private static final ByteString APPLIED_COUNT_KEY = ByteString.copyFrom(new byte[] {(byte) 0xE0});
 
@@ -25,6 +30,11 @@ final class ObservedStore implements KeyValueStore {
     private final Federation federation;
     private final Set<ByteString> prefetchedKeys = new HashSet<>();
     private List<Write> entryWrites;
+
+    /** The last value of each of the ledger's own keys, because a replica may write a checkpoint in the middle of an entry too. */
+    private final Map<ByteString, Write> ledgerWrites = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+    private final List<Supplier<List<Write>>> entryEffects = new ArrayList<>();
 
     ObservedStore(KeyValueStore delegate, SimulatedNode node, Federation federation) {
         this.delegate = delegate;
@@ -45,9 +55,22 @@ final class ObservedStore implements KeyValueStore {
     List<Write> recordWrites(Runnable application) {
         List<Write> writes = new ArrayList<>();
         entryWrites = writes;
+        ledgerWrites.clear();
+        entryEffects.clear();
         application.run();
         entryWrites = null;
+        writes.addAll(ledgerWrites.values());
         return writes;
+    }
+
+    /** Returns the writes of the last entry, with the rows that a reader derives from the ledger in place of the ledger's own. */
+    List<Write> listVisibleWrites() {
+        return entryEffects.stream().flatMap(effect -> effect.get().stream()).toList();
+    }
+
+    @Override
+    public void onLedgerChange(LedgerChange change) {
+        entryEffects.add(() -> new DerivedRows(new History(delegate)).listWrites(change));
     }
 
     @Override
@@ -63,16 +86,16 @@ final class ObservedStore implements KeyValueStore {
 
     @Override
     public void insert(ByteString key, MessageLite value) {
-        recordWrite(key, EncodedMessage.decode(value));
+        recordWrite(key, value);
         delegate.insert(key, value);
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
         // Only the leader rewrites the unchanged header for a read barrier.
-        MessageLite decoded = EncodedMessage.decode(value);
-        if (!decoded.equals(delegate.get(key, value.getParserForType()))) {
-            recordWrite(key, decoded);
+
+        if (!value.equals(delegate.get(key, value.getParserForType()))) {
+            recordWrite(key, value);
         }
         delegate.put(key, value);
     }
@@ -102,6 +125,12 @@ final class ObservedStore implements KeyValueStore {
 
     private void recordWrite(ByteString key, MessageLite value) {
         verify(entryWrites != null, "%s wrote key=%s outside applyEntry", node, key);
-        entryWrites.add(new Write(key, value));
+        Write write = new Write(key, value);
+        if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)) {
+            ledgerWrites.put(key, write);
+        } else {
+            entryWrites.add(write);
+            entryEffects.add(() -> List.of(write));
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.federation;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.StateMachine;
+import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.broker.Broker;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.proto.DomainConfig;
@@ -108,7 +109,7 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
         scheduler.addToTrace(Arrays.hashCode(entry));
         federation.deferChecks(() -> {
             List<Write> writes = store.recordWrites(() -> broker.applyEntry(entry));
-            domain.getCommittedLog().recordApplication(this, appliedCount++, entry, writes);
+            domain.getCommittedLog().recordApplication(this, appliedCount++, entry, writes, store::listVisibleWrites);
             ObservedStore.writeAppliedCount(diskStore, appliedCount);
         });
     }

@@ -126,9 +126,9 @@ public final class LocalFederation {
     /** Serializes rows as a node's store does. */
     private static final class SerializingStore extends MemoryStore {
         @Override
-        public void append(ByteString key, MessageLite value) {
+        public void putFinal(ByteString key, MessageLite value) {
             try {
-                super.append(key, value.getParserForType().parseFrom(value.toByteArray()));
+                super.put(key, value.getParserForType().parseFrom(value.toByteArray()));
             } catch (InvalidProtocolBufferException e) {
                 throw new UncheckedIOException(e);
             }

@@ -3,6 +3,8 @@ package io.bwbroker.core.model.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -12,32 +14,45 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a domain's records from a view of its store, on any thread. A visitor returns false to stop. */
+/**
+ * Lists a domain's records from a view of its store, on any thread. A visitor returns false to stop. Most records are
+ * derived from the {@link Ledger}, and follow the rows that format versions 1 and 2 stored.
+ */
 public record History(KeyValueView view) {
-    /** Bounds the work for one page. */
-    private static final int MAX_SCANNED_ROW_COUNT = 20_000;
-
-    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
-
     public void scanDecisions(long afterSeq, Predicate<Decision> visitor) {
-        scanAfter(Table.DECISION, afterSeq, Decision.parser(), visitor);
+        if (scanAfter(Table.DECISION, afterSeq, Decision.parser(), visitor)) {
+            BlockReader blocks = new BlockReader(view);
+            Index.DECISIONS.scanRows(
+                    view,
+                    ByteString.EMPTY,
+                    Math.max(afterSeq, 0) + 1,
+                    row -> visitor.test(Projections.decodeDecision(blocks.readFrame(row[Index.POSITION]))));
+        }
     }
 
     public void scanCharges(long afterSeq, Predicate<LedgerEntry> visitor) {
-        scanAfter(Table.CHARGE, afterSeq, LedgerEntry.parser(), visitor);
+        if (scanAfter(Table.CHARGE, afterSeq, LedgerEntry.parser(), visitor)) {
+            BlockReader blocks = new BlockReader(view);
+            Index.CHARGES.scanRows(
+                    view,
+                    ByteString.EMPTY,
+                    Math.max(afterSeq, 0) + 1,
+                    row -> visitor.test(Projections.decodeCharge(
+                            row[Index.SEQ],
+                            blocks.readFrame(row[Index.POSITION]),
+                            blocks.readFrame(row[Index.COMMIT_POSITION]))));
+        }
     }
 
     public void scanCredits(long afterSeq, Predicate<LedgerEntry> visitor) {
@@ -48,62 +63,41 @@ public record History(KeyValueView view) {
         scanAfter(Table.CONFIG_CHANGE, afterSeq, ConfigChangeEntry.parser(), visitor);
     }
 
-    /** Visits the allocations that are not released and end after {@code timeS}, by end time. */
+    /** Visits the allocations that are not released and end after {@code timeS}. */
     public void scanAllocations(long timeS, Predicate<Allocation> visitor) {
-        view.scan(
-                StoreKeys.createAllocationKey(timeS + 1, 0),
-                Table.ALLOCATION.getEndKey(),
-                Allocation.parser(),
-                visitor);
-    }
-
-    /** Returns the unreleased allocations that end after {@code timeS} and pass {@code filter}, by start time. */
-    public List<Allocation> listAllocations(long timeS, Predicate<Allocation> filter) {
-        List<Allocation> allocations = new ArrayList<>();
-        scanAllocations(timeS, allocation -> !filter.test(allocation) || allocations.add(allocation));
-        allocations.sort(Comparator.comparingLong(Allocation::getStartS));
-        return allocations;
-    }
-
-    /** Returns the serialized attempts of those of {@code allocations} that are unreleased and whose hold passes {@code filter}, in order. */
-    public List<ByteString> listAttempts(List<Allocation> allocations, Predicate<Hold> filter) {
-        Map<String, List<ByteString>> attemptsByReservationId = new LinkedHashMap<>();
-        allocations.forEach(
-                allocation -> attemptsByReservationId.put(allocation.getReservationId(), new ArrayList<>(1)));
-        for (SegmentRange range : SegmentRange.listRanges(allocations)) {
-            view.scan(range.fromKey(), range.toKey(), Segment.parser(), segment -> {
-                Hold hold = segment.getHold();
-                List<ByteString> attempts =
-                        attemptsByReservationId.get(hold.getAllocation().getReservationId());
-                if (attempts != null && !segment.hasReleasedAtS() && filter.test(hold)) {
-                    attempts.add(hold.getAttempt());
-                }
-                return true;
+        boolean[] resumed = {new CommitReader(view).scanLegacyAllocations(timeS, visitor)};
+        for (ByteString cursor = ByteString.EMPTY; cursor != null && resumed[0]; ) {
+            cursor = new CommitReader(view).scanLedgerHolds(cursor, timeS, record -> {
+                resumed[0] = visitor.test(Projections.decodeAllocation(record));
+                return resumed[0];
             });
         }
-        return attemptsByReservationId.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** As {@link #scanAllocations(long, Predicate)}, for one {@link Page}. Returns the next cursor. */
+    public @Nullable ByteString scanAllocations(ByteString cursor, long timeS, Predicate<Allocation> visitor) {
+        return new CommitReader(view)
+                .scanLiveHolds(
+                        cursor,
+                        timeS,
+                        hold -> visitor.test(hold.getAllocation()),
+                        record -> visitor.test(Projections.decodeAllocation(record)));
     }
 
     /** Returns the next holds of committed, unreleased allocations that end after {@code endsAfterS} and pass {@code filter}. */
     public Page<Hold> listLiveHolds(ByteString cursor, long endsAfterS, Predicate<Hold> filter, int maxCount) {
-        Page<Segment> page = listSegments(
-                cursor, hold -> hold.getAllocation().getEndS() > endsAfterS && filter.test(hold), maxCount);
+        List<Hold> holds = new ArrayList<>();
+        Predicate<Hold> visitor = hold -> !filter.test(hold) || (holds.add(hold) && holds.size() < maxCount);
         return new Page<>(
-                page.rows().stream()
-                        .filter(segment -> !segment.hasReleasedAtS() && !segment.getAllocationFreed())
-                        .map(Segment::getHold)
-                        .toList(),
-                page.nextCursor());
+                holds,
+                new CommitReader(view)
+                        .scanLiveHolds(
+                                cursor, endsAfterS, visitor, record -> visitor.test(Projections.decodeHold(record))));
     }
 
     /** Returns the holds of the committed, unreleased allocations of {@code reservationId} that end after {@code endsAfterS}. */
     public List<Hold> findLiveHolds(String reservationId, long endsAfterS) {
-        List<Hold> holds = new ArrayList<>();
-        listAttempts(
-                listAllocations(
-                        endsAfterS, allocation -> allocation.getReservationId().equals(reservationId)),
-                holds::add);
-        return holds;
+        return new CommitReader(view).findLiveHolds(reservationId, endsAfterS);
     }
 
     /** Returns the next segments of committed attempts, released or not, whose hold passes {@code filter}. */
@@ -115,33 +109,31 @@ public record History(KeyValueView view) {
 
     /** As {@link #listSegments}, for a page that ends with the segment for which {@code visitor} returns false. Returns the next cursor. */
     public @Nullable ByteString scanSegments(ByteString cursor, Predicate<Hold> filter, Predicate<Segment> visitor) {
-        @Nullable ByteString[] nextCursor = {null};
-        int[] rowCount = {0};
-        view.scan(
-                cursor.isEmpty() ? Table.SEGMENT.getFirstKey() : cursor,
-                Table.SEGMENT.getEndKey(),
-                Segment.parser(),
-                segment -> {
-                    // A tombstone does not contain its key, so no page ends at one.
-                    if (segment.hasHold()
-                            && ((filter.test(segment.getHold()) && !visitor.test(segment))
-                                    || ++rowCount[0] >= MAX_SCANNED_ROW_COUNT)) {
-                        nextCursor[0] = Table.SEGMENT
-                                .createKey(segment.getHold().getAttempt())
-                                .concat(ZERO_BYTE);
-                    }
-                    return nextCursor[0] == null;
-                });
-        return nextCursor[0];
+        return new CommitReader(view).scanSegments(cursor, filter, visitor);
     }
 
     public @Nullable Segment findSegment(ByteString attempt) {
-        return view.get(Table.SEGMENT.createKey(attempt), Segment.parser());
+        return new CommitReader(view).findSegment(attempt);
     }
 
     /** Returns the unresolved holds. */
     public List<Hold> listHolds() {
-        return listRows(Table.HOLD, Hold.parser());
+        return listLoggedHolds().stream().map(LoggedHold::toHold).toList();
+    }
+
+    public List<LoggedHold> listLoggedHolds() {
+        List<ByteString> records = new ArrayList<>();
+        listRows(Table.HOLD, Hold.parser()).forEach(hold -> records.add(Projections.encodeHold(hold)));
+        LedgerCheckpoint checkpoint = view.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
+        if (checkpoint != null) {
+            BlockReader blocks = new BlockReader(view);
+            // The copy keeps a hold from retaining a whole block.
+            checkpoint
+                    .getHoldPositionsList()
+                    .forEach(position -> records.add(
+                            ByteString.copyFrom(blocks.readFrame(position).asReadOnlyByteBuffer())));
+        }
+        return records.stream().map(RecordCodec::decodeHoldRecord).toList();
     }
 
     /** Returns the next rows of {@code table}. {@code getKey} returns the whole store key of a row. */
@@ -154,8 +146,7 @@ public record History(KeyValueView view) {
                 parser,
                 row -> rows.add(row) && rows.size() < maxCount);
         return new Page<>(
-                rows,
-                rows.size() < maxCount ? null : getKey.apply(rows.getLast()).concat(ZERO_BYTE));
+                rows, rows.size() < maxCount ? null : StoreKeys.createSuccessorKey(getKey.apply(rows.getLast())));
     }
 
     public @Nullable Termination findTermination(String reservationId) {
@@ -176,11 +167,19 @@ public record History(KeyValueView view) {
     /** {@code feed} is a customer, or empty for the operators. */
     public List<Event> listEvents(String feed, long afterSeq, int maxCount) {
         List<Event> events = new ArrayList<>();
-        view.scan(
+        Predicate<Event> visitor = event -> events.add(event) && events.size() < maxCount;
+        if (view.scanAll(
                 StoreKeys.createEventKey(feed, afterSeq + 1),
                 StoreKeys.createEventKey(feed, Long.MAX_VALUE),
                 Event.parser(),
-                event -> events.add(event) && events.size() < maxCount);
+                visitor)) {
+            BlockReader blocks = new BlockReader(view);
+            Index.EVENTS.scanRows(
+                    view,
+                    ByteString.copyFromUtf8(feed),
+                    afterSeq + 1,
+                    row -> visitor.test(Projections.decodeEvent(row, blocks.readFrame(row[Index.POSITION]))));
+        }
         return events;
     }
 
@@ -203,9 +202,10 @@ public record History(KeyValueView view) {
                 document -> document.getName().startsWith(namePrefix) && visitor.test(document));
     }
 
-    private <T extends MessageLite> void scanAfter(Table table, long afterSeq, Parser<T> parser, Predicate<T> visitor) {
-        if (afterSeq < Long.MAX_VALUE) {
-            view.scan(table.createKey(Math.max(afterSeq, 0) + 1), table.getEndKey(), parser, visitor);
-        }
+    /** Returns whether the scan continues after the rows of {@code table}. */
+    private <T extends MessageLite> boolean scanAfter(
+            Table table, long afterSeq, Parser<T> parser, Predicate<T> visitor) {
+        return afterSeq < Long.MAX_VALUE
+                && view.scanAll(table.createKey(Math.max(afterSeq, 0) + 1), table.getEndKey(), parser, visitor);
     }
 }

@@ -10,10 +10,6 @@ import java.util.function.Function;
  * while it restores, so a scan may be slow.
  */
 public interface KeyValueStore extends KeyValueView {
-    /** Writes a key that has never been written and is expected to last, so that a store may serialize the row at once. */
-    default void append(ByteString key, MessageLite value) {
-        insert(key, value);
-    }
 
     /** Writes a key that is absent, so that a store that buffers writes may cancel it against a later delete. */
     void insert(ByteString key, MessageLite value);
@@ -26,6 +22,14 @@ public interface KeyValueStore extends KeyValueView {
     }
 
     void delete(ByteString key);
+
+    /**
+     * Runs {@code writer}, which completes the writes so far, at the next checkpoint: before a scan, a snapshot or a write to the
+     * disk. It replaces a writer that has not run yet.
+     */
+    default void deferWrites(Runnable writer) {
+        writer.run();
+    }
 
     /** Returns whether {@link #get} would answer without reading the disk. A {@code get} of the key usually follows. */
     boolean isResident(ByteString key);

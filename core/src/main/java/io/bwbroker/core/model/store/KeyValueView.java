@@ -13,4 +13,15 @@ public interface KeyValueView {
 
     /** Visits the values of the keys in {@code [fromKey, toKey)} in order, until {@code visitor} returns false. */
     <T extends MessageLite> void scan(ByteString fromKey, ByteString toKey, Parser<T> parser, Predicate<T> visitor);
+
+    /** As {@link #scan}, and returns whether {@code visitor} never returned false. */
+    default <T extends MessageLite> boolean scanAll(
+            ByteString fromKey, ByteString toKey, Parser<T> parser, Predicate<T> visitor) {
+        boolean[] resumed = {true};
+        scan(fromKey, toKey, parser, row -> {
+            resumed[0] = visitor.test(row);
+            return resumed[0];
+        });
+        return resumed[0];
+    }
 }

@@ -32,14 +32,14 @@ public class MemoryStore implements KeyValueStore {
 
     @Override
     public void insert(ByteString key, MessageLite value) {
-        if (rows.put(key, EncodedMessage.decode(value)) != null) {
+        if (rows.put(key, value) != null) {
             throw new IllegalStateException("insert of a key that exists: key=" + key);
         }
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
-        rows.put(key, EncodedMessage.decode(value));
+        rows.put(key, value);
     }
 
     @Override

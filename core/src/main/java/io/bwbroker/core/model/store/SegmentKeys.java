@@ -26,7 +26,16 @@ public final class SegmentKeys {
 
     /** Returns the serialized attempt in {@code key}. */
     public static ByteString getAttempt(ByteString key) {
-        return key.substring(StoreKeys.getSequencePrefixLength(key.toByteArray()) - 1 + ORDER_BYTES);
+        return key.substring(getOriginPrefix(key).size() - 1 + ORDER_BYTES);
+    }
+
+    /** Returns the prefix that {@code key} shares with the other keys of its origin. */
+    public static ByteString getOriginPrefix(ByteString key) {
+        int length = 1;
+        while (length < key.size() && key.byteAt(length - 1) != 0) {
+            length++;
+        }
+        return key.substring(0, length);
     }
 
     /**
@@ -42,7 +51,7 @@ public final class SegmentKeys {
         ByteBuffer key = ByteBuffer.allocate(1 + originLength + ORDER_BYTES + attempt.size())
                 .put(tablePrefix);
         for (int index = reader.offset; index < reader.offset + originLength; index++) {
-            // A zero byte would end the name of the sequence.
+            // A zero byte would end the name of the origin.
             key.put(attempt.byteAt(index) == 0 ? 1 : attempt.byteAt(index));
         }
         key.put((byte) 0).putInt(term).putLong(sequence);

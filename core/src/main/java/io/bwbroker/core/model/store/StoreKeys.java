@@ -1,34 +1,42 @@
 package io.bwbroker.core.model.store;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** The key layout of the store. The first byte names the table; keys from 0xF0 on are left to the storage layer. */
 public final class StoreKeys {
-    /** How the keys of a table arrive. A store may exploit it, but behaves the same if a key arrives out of order. */
-    private enum Layout {
-        UNORDERED,
-        /** Keys are appended in ascending order. */
-        SEQUENCE,
-        /** A key starts with a name and a zero byte. The keys of each name are appended in nearly ascending order. */
-        NAMED_SEQUENCES
-    }
-
+    /** Only format versions 1 and 2 wrote allocations, charges, decisions, events and holds as rows. Those stay readable. */
     public enum Table {
+        /** {@code LedgerBlock} by number, once it is full. It sorts before every other table. */
+        BLOCK('A'),
+        /** The last {@code LedgerBlock}. */
+        OPEN_BLOCK('B'),
+        /** One {@code LedgerCheckpoint}. */
+        LEDGER_CHECKPOINT('C'),
+        /** {@code IndexBucket} by seq. */
+        DECISION_INDEX('D'),
+        /** {@code IndexBucket} by feed and seq. */
+        EVENT_INDEX('E'),
+        /** {@code IndexBucket} by origin, term and sequence number. */
+        ATTEMPT_INDEX('F'),
+        /** {@code IndexBucket} by seq. */
+        CHARGE_INDEX('G'),
+        /** {@code ChargeSummary} by seq. */
+        CHARGE_SUMMARY('H'),
+        /** The hold seq of each freed allocation, as the key and as an {@code Int64Value}. */
+        FREED_ALLOCATION('I'),
         /** {@code Allocation} by end time and hold seq, until it is released. */
         ALLOCATION('a'),
         /** {@code LedgerEntry} by seq. */
-        CHARGE('c', Layout.SEQUENCE),
+        CHARGE('c'),
         /** {@code Decision} by seq. */
-        DECISION('d', Layout.SEQUENCE),
+        DECISION('d'),
         /** {@code ConfigChangeEntry} by seq. */
         CONFIG_CHANGE('e'),
         /** {@code Event} of a customer, by customer and seq. */
-        CUSTOMER_EVENT('f', Layout.NAMED_SEQUENCES),
+        CUSTOMER_EVENT('f'),
         /** One {@code DomainConfig}. */
         CONFIG('g'),
         /** {@code Hold} by seq, until it is resolved. */
@@ -42,7 +50,7 @@ public final class StoreKeys {
         /** One {@code StateHeader}. */
         HEADER('m'),
         /** {@code Event} of the operators, by seq. */
-        DOMAIN_EVENT('n', Layout.SEQUENCE),
+        DOMAIN_EVENT('n'),
         /** {@code Reservation} by customer and request ID, while it is undecided or committing, and so in memory. */
         OPEN_RESERVATION('o'),
         /** {@code Reservation} with only its customer and request ID, while it is releasing, or recovered and committing. */
@@ -52,11 +60,11 @@ public final class StoreKeys {
         /** {@code Reservation} by customer and request ID. */
         RESERVATION('q'),
         /** {@code LedgerEntry} by seq. */
-        CREDIT('r', Layout.SEQUENCE),
+        CREDIT('r'),
         /** {@code Segment} by serialized attempt. Only format version 1 has it, and a store moves its rows when it opens. */
         LEGACY_SEGMENT('s'),
-        /** {@code Segment} by origin, term, sequence number and serialized attempt. */
-        SEGMENT('t', Layout.NAMED_SEQUENCES) {
+        /** {@code Segment} by origin, term, sequence number and serialized attempt, if it is refused or has changed since its commit. */
+        SEGMENT('t') {
             @Override
             public ByteString createKey(ByteString attempt) {
                 return SegmentKeys.createKey(getFirstKey().byteAt(0), attempt);
@@ -72,15 +80,9 @@ public final class StoreKeys {
         WITNESS('w');
 
         private final byte prefix;
-        private final Layout layout;
 
         Table(char prefix) {
-            this(prefix, Layout.UNORDERED);
-        }
-
-        Table(char prefix, Layout layout) {
             this.prefix = (byte) prefix;
-            this.layout = layout;
         }
 
         /** Returns the least key of the table, which is the only key of a table with one row. */
@@ -91,6 +93,10 @@ public final class StoreKeys {
         /** Returns the exclusive upper bound of the table's keys. */
         public ByteString getEndKey() {
             return UnsafeByteOperations.unsafeWrap(new byte[] {(byte) (prefix + 1)});
+        }
+
+        public boolean containsKey(ByteString key) {
+            return key.byteAt(0) == prefix;
         }
 
         /** {@code seq} must not be negative. */
@@ -106,31 +112,13 @@ public final class StoreKeys {
         }
     }
 
-    private static final Layout[] LAYOUTS_BY_PREFIX = new Layout[256];
-
-    static {
-        Arrays.fill(LAYOUTS_BY_PREFIX, Layout.UNORDERED);
-        for (Table table : Table.values()) {
-            LAYOUTS_BY_PREFIX[table.prefix] = table.layout;
-        }
-    }
+    private static final ByteString ZERO_BYTE = ByteString.copyFrom(new byte[1]);
 
     private StoreKeys() {}
 
-    public static boolean hasSequences(byte tablePrefix) {
-        return LAYOUTS_BY_PREFIX[Byte.toUnsignedInt(tablePrefix)] != Layout.UNORDERED;
-    }
-
-    /** Returns the length of the prefix that {@code key} shares with the other keys of its sequence, or 0 if it is in none. */
-    public static int getSequencePrefixLength(byte[] key) {
-        return switch (LAYOUTS_BY_PREFIX[Byte.toUnsignedInt(key[0])]) {
-            case UNORDERED -> 0;
-            case SEQUENCE -> 1;
-            case NAMED_SEQUENCES -> {
-                int zeroIndex = Bytes.indexOf(key, (byte) 0);
-                yield zeroIndex < 0 ? key.length : zeroIndex + 1;
-            }
-        };
+    /** Returns the least key that is greater than {@code key}. */
+    public static ByteString createSuccessorKey(ByteString key) {
+        return key.concat(ZERO_BYTE);
     }
 
     public static ByteString createAllocationKey(long endS, long holdSeq) {

@@ -46,7 +46,7 @@ public final class LineSource<T> implements ChunkSource {
         if (array && scannedCount == 0) {
             json.writeStartArray();
         }
-        long minScannedCount = scannedCount + cursor.getMinBatchRowCount();
+
         long maxScannedCount = scannedCount + MAX_SCANNED_COUNT_PER_CHUNK;
         suspended = false;
         cursor.resumeScan(row -> {
@@ -54,9 +54,8 @@ public final class LineSource<T> implements ChunkSource {
             if (filter.test(row)) {
                 writeRow(json, row);
             }
-            suspended = rowCount < maxRowCount
-                    && scannedCount >= minScannedCount
-                    && (scannedCount >= maxScannedCount || isChunkFull.getAsBoolean());
+            suspended = rowCount < maxRowCount && (scannedCount >= maxScannedCount || isChunkFull.getAsBoolean());
+
             return !suspended && rowCount < maxRowCount;
         });
         if (array && !suspended) {

@@ -2,10 +2,12 @@ package io.bwbroker.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.StringValue;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -14,11 +16,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -29,10 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Snapshot;
 
-/** Blocks, high-water marks, and the migration from format version 1. */
-class SequenceStorageTest {
+/** High-water marks, the files of blocks, and the migrations from format versions 1 and 2. */
+class StoreLayoutTest {
     private static final int ROW_COUNT = 5000;
     private static final int LARGE_VALUE_BYTES = 64 << 10;
     private static final LogPosition POSITION = new LogPosition(7, 2);
@@ -70,7 +69,7 @@ class SequenceStorageTest {
 
     private void appendSegments(String origin, IntStream sequences) {
         try (RocksStore store = openStore()) {
-            sequences.forEach(sequence -> store.append(createKey(origin, sequence), createValue(sequence)));
+            sequences.forEach(sequence -> store.putFinal(createKey(origin, sequence), createValue(sequence)));
             store.markApplied(POSITION);
         }
     }
@@ -86,30 +85,11 @@ class SequenceStorageTest {
         assertThat(listValues(store, Table.LEGACY_SEGMENT)).isEmpty();
         assertThat(listValues(store, Table.SEGMENT))
                 .isEqualTo(IntStream.range(0, ROW_COUNT)
-                        .mapToObj(SequenceStorageTest::createValue)
+                        .mapToObj(StoreLayoutTest::createValue)
                         .toList());
         for (int sequence = 0; sequence < ROW_COUNT; sequence += 7) {
             assertThat(store.get(createKey("north", sequence), StringValue.parser()))
                     .isEqualTo(createValue(sequence));
-        }
-    }
-
-    @Test
-    void onlyRowsBelowTheMarkOfAnEarlierBatchAreStoredSingly() {
-        appendSegments(
-                "north", IntStream.range(0, ROW_COUNT).map(index -> index ^ 1).filter(sequence -> sequence / 2 != 7));
-        appendSegments("north", IntStream.of(14, 15));
-        try (Database database = openDatabase()) {
-            Snapshot snapshot = database.createSnapshot();
-            assertThat(database.readPage(
-                            snapshot,
-                            Table.SEGMENT.getFirstKey().toByteArray(),
-                            Table.SEGMENT.getEndKey().toByteArray(),
-                            ROW_COUNT))
-                    .hasSize(2);
-        }
-        try (RocksStore store = openStore()) {
-            assertHasAllSegments(store);
         }
     }
 
@@ -123,19 +103,6 @@ class SequenceStorageTest {
                 assertThat(store.isResident(createKey("other", sequence))).isTrue();
             }
             assertThat(store.isResident(createKey("south", ROW_COUNT))).isFalse();
-        }
-    }
-
-    @Test
-    void overtakenAttemptIsResidentUntilItsBatchIsWritten() {
-        appendSegments("north", IntStream.range(0, ROW_COUNT));
-        try (RocksStore store = openStore()) {
-            store.append(createKey("north", ROW_COUNT + 1), createValue(ROW_COUNT + 1));
-            assertThat(store.isResident(createKey("north", ROW_COUNT))).isTrue();
-            assertThat(store.get(createKey("north", ROW_COUNT), StringValue.parser()))
-                    .isNull();
-            assertThat(store.get(createKey("north", ROW_COUNT - 1), StringValue.parser()))
-                    .isEqualTo(createValue(ROW_COUNT - 1));
         }
     }
 
@@ -155,12 +122,12 @@ class SequenceStorageTest {
     }
 
     @Test
-    void sequencesBeyondTheLimitOfMarksAreComplete() {
-        int originCount = HighWaterMarks.MAX_SEQUENCE_COUNT + 10;
+    void originsBeyondTheLimitOfMarksAreComplete() {
+        int originCount = HighWaterMarks.MAX_ORIGIN_COUNT + 10;
         for (int firstSequence : new int[] {0, 2}) {
             try (RocksStore store = openStore()) {
                 for (int index = 0; index < 2 * originCount; index++) {
-                    store.append(createKey("d" + index / 2, firstSequence + index % 2), createValue(index));
+                    store.putFinal(createKey("d" + index / 2, firstSequence + index % 2), createValue(index));
                 }
                 store.markApplied(POSITION);
             }
@@ -174,36 +141,89 @@ class SequenceStorageTest {
         }
     }
 
-    /** By default RocksDB rewrites each file of the last level once, after a restart or the release of a snapshot. */
-    @Test
-    void filesOfBlocksAreNeverRewritten() throws IOException, InterruptedException {
-        Random random = new Random(1);
-        Set<Path> blockFiles = new HashSet<>();
-        for (int start = 0; start < 2; start++) {
-            try (RocksStore store = openStore()) {
-                for (int flush = 0; flush < 10; flush++) {
-                    for (int index = 0; index < 2; index++) {
-                        byte[] value = new byte[LARGE_VALUE_BYTES];
-                        random.nextBytes(value);
-                        store.append(
-                                Table.CHARGE.createKey(20 * start + 2 * flush + index),
-                                BytesValue.of(ByteString.copyFrom(value)));
-                    }
-                    store.markApplied(POSITION);
-                    stateThread.awaitResult(store.flush());
-                    store.openSnapshot().close();
-                    // Unlike Files.size, File.length does not throw for a file of single rows that a compaction has
-                    // just deleted.
-                    try (Stream<Path> paths = Files.list(directory.resolve("rows-1"))) {
-                        paths.filter(path -> path.toString().endsWith(".sst")
-                                        && path.toFile().length() > LARGE_VALUE_BYTES)
-                                .forEach(blockFiles::add);
-                    }
-                    Thread.sleep(20);
-                }
+    private static StringValue createBlock(int number) {
+        return StringValue.of(("block-" + number).repeat(LARGE_VALUE_BYTES));
+    }
+
+    private List<Long> listBlockFileSizes() throws IOException {
+        // Unlike Files.size, File.length does not throw for a file that a compaction has just deleted.
+        try (Stream<Path> paths = Files.list(directory.resolve("rows-1"))) {
+            return paths.filter(path -> path.toString().endsWith(".sst"))
+                    .map(path -> path.toFile().length())
+                    .filter(size -> size > LARGE_VALUE_BYTES)
+                    .toList();
+        }
+    }
+
+    private long countOpenFiles() throws IOException {
+        long fileCount = 0;
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+            for (Path descriptor : descriptors.toList()) {
+                fileCount += descriptor.toFile().getCanonicalFile().toPath().startsWith(directory.toRealPath()) ? 1 : 0;
             }
         }
-        assertThat(blockFiles).hasSize(20).allMatch(Files::exists);
+        return fileCount;
+    }
+
+    @Test
+    void openFilesAreBoundedAndAnIdleStoreMergesAndCompressesThem() throws IOException {
+        int blockCount = 65;
+        List<StringValue> blocks = IntStream.range(0, blockCount)
+                .mapToObj(StoreLayoutTest::createBlock)
+                .toList();
+        try (RocksStore store = new RocksStore(directory, stateThread, Duration.ofDays(1))) {
+            for (int number = 0; number < blockCount; number++) {
+                store.insert(Table.BLOCK.createKey(number), blocks.get(number));
+                store.markApplied(POSITION);
+                stateThread.awaitResult(store.flush());
+            }
+            assertThat(listValues(store, Table.BLOCK)).isEqualTo(blocks);
+            assertThat(countOpenFiles()).isBetween(1L, (long) RocksOptions.MAX_OPEN_FILE_COUNT);
+        }
+        assertThat(listBlockFileSizes()).hasSizeGreaterThan(RocksOptions.MAX_OPEN_FILE_COUNT);
+        try (RocksStore store = new RocksStore(directory, stateThread, Duration.ofMillis(10))) {
+            long maxBytes = 8L * blocks.getLast().getSerializedSize();
+            stateThread.runUntil(() -> assertDoesNotThrow(this::listBlockFileSizes).stream()
+                            .mapToLong(Long::longValue)
+                            .sum()
+                    < maxBytes);
+            assertThat(listValues(store, Table.BLOCK)).isEqualTo(blocks);
+        }
+        assertThat(listBlockFileSizes()).hasSizeBetween(1, 4);
+    }
+
+    @Test
+    void runsOfVersion2AreUnpackedAndAChangedSegmentTakesPrecedence() {
+        appendSegments("north", IntStream.of(7));
+        try (Database database = openDatabase()) {
+            for (int number = 0; number < ROW_COUNT / 50; number++) {
+                List<Row> run = IntStream.range(50 * number, 50 * (number + 1))
+                        .mapToObj(sequence -> new Row(
+                                createKey("north", sequence).toByteArray(),
+                                createValue(sequence == 7 ? -1 : sequence).toByteArray()))
+                        .toList();
+                byte[] runKey = Longs.toByteArray(number + 1L);
+                database.writeRows(
+                        List.of(
+                                new Row(runKey, Row.encodeRows(0, run)),
+                                new Row(
+                                        Bytes.concat(
+                                                new byte[] {StoreMigration.RUN_INDEX_PREFIX},
+                                                run.getLast().key()),
+                                        Bytes.concat(runKey, run.getFirst().key()))),
+                        POSITION);
+            }
+            database.flush();
+        }
+        for (int start = 0; start < 2; start++) {
+            try (RocksStore store = openStore();
+                    StoreSnapshot snapshot = store.openSnapshot()) {
+                assertHasAllSegments(store);
+                assertThat(ChunkCodec.decodeRows(snapshot.readChunk(ByteString.EMPTY, Integer.MAX_VALUE)
+                                .data()))
+                        .hasSize(ROW_COUNT);
+            }
+        }
     }
 
     private static List<Row> createLegacyRows() {
@@ -248,7 +268,7 @@ class SequenceStorageTest {
             }
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(2));
+            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(3));
         }
     }
 
@@ -275,7 +295,7 @@ class SequenceStorageTest {
     @Test
     void chunkOfALaterVersionIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(3, List.of())))
-                .withMessageContaining("formatVersion=3");
+                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(4, List.of())))
+                .withMessageContaining("formatVersion=4");
     }
 }

@@ -1,0 +1,261 @@
+package io.bwbroker.core.model.ledger;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.ChargeSummary;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.IndexBucket;
+import io.bwbroker.proto.LedgerCheckpoint;
+import io.bwbroker.proto.Segment;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads committed attempts for one query: first those that format versions 1 and 2 stored as rows, and then those of the
+ * ledger, in the order of their charges. A cursor is the next key of {@link Table#SEGMENT}, or the next charge's seq.
+ */
+final class CommitReader {
+    /** Bounds the work for one page. */
+    private static final int MAX_SCANNED_COUNT = 20_000;
+
+    private final KeyValueView view;
+    private final BlockReader blocks;
+
+    /** By the start of the bucket of the hold seq. */
+    private final Map<Long, BitSet> freedOffsets = new HashMap<>();
+
+    private int scannedCount;
+    private @Nullable ByteString nextCursor;
+
+    CommitReader(KeyValueView view) {
+        this.view = view;
+        blocks = new BlockReader(view);
+    }
+
+    @Nullable
+    Segment findSegment(ByteString attempt) {
+        Segment changed = view.get(Table.SEGMENT.createKey(attempt), Segment.parser());
+        if (changed != null) {
+            return changed;
+        }
+        AttemptId id = AttemptId.parse(attempt);
+        long[] row = Index.ATTEMPTS.findRow(view.get(id.createBucketKey(), IndexBucket.parser()), id.sequence());
+        Segment segment = row == null ? null : readSegment(row);
+        return segment != null && segment.getHold().getAttempt().equals(attempt) ? segment : null;
+    }
+
+    @Nullable
+    ByteString scanSegments(ByteString cursor, Predicate<Hold> filter, Predicate<Segment> visitor) {
+        LedgerCheckpoint checkpoint = view.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
+        long firstSeq = checkpoint == null ? Long.MAX_VALUE : checkpoint.getFirstDecisionSeq();
+        if (firstSeq > 1) {
+            scanSegmentRows(
+                    cursor,
+                    segment -> segment.getHold().getDecision().getSeq() >= firstSeq
+                            || !filter.test(segment.getHold())
+                            || visitor.test(segment));
+        }
+        return scanCharges(cursor, Long.MIN_VALUE, row -> {
+            Segment segment = readSegment(row);
+            if (row[Index.HOLD_SEQ] < firstSeq || !filter.test(segment.getHold())) {
+                return true;
+            }
+            Segment changed = view.get(Table.SEGMENT.createKey(segment.getHold().getAttempt()), Segment.parser());
+            return visitor.test(changed != null ? changed : segment);
+        });
+    }
+
+    /** Passes the holds of older format versions to {@code legacyVisitor}, and the records of the others to {@code visitor}. */
+    @Nullable
+    ByteString scanLiveHolds(
+            ByteString cursor, long endsAfterS, Predicate<Hold> legacyVisitor, Predicate<ByteString> visitor) {
+        if (!isChargeCursor(cursor) && !scanLegacyAllocations(endsAfterS, _ -> false)) {
+            scanSegmentRows(
+                    cursor,
+                    segment -> !hasLegacyAllocation(segment.getHold(), endsAfterS)
+                            || legacyVisitor.test(segment.getHold()));
+        }
+        return scanLedgerHolds(cursor, endsAfterS, visitor);
+    }
+
+    /** As {@link #scanLiveHolds}, without the allocations of older format versions. */
+    @Nullable
+    ByteString scanLedgerHolds(ByteString cursor, long endsAfterS, Predicate<ByteString> visitor) {
+        return scanCharges(
+                cursor,
+                endsAfterS,
+                row -> !isLive(row, endsAfterS) || visitor.test(blocks.readFrame(row[Index.POSITION])));
+    }
+
+    /** Returns whether {@code visitor} never returned false. */
+    boolean scanLegacyAllocations(long endsAfterS, Predicate<Allocation> visitor) {
+        return view.scanAll(
+                StoreKeys.createAllocationKey(Math.max(0, endsAfterS + 1), 0),
+                Table.ALLOCATION.getEndKey(),
+                Allocation.parser(),
+                visitor);
+    }
+
+    List<Hold> findLiveHolds(String reservationId, long endsAfterS) {
+        Set<Hold> candidates = new LinkedHashSet<>();
+        scanLegacyAllocations(endsAfterS, allocation -> {
+            if (allocation.getReservationId().equals(reservationId)) {
+                addLegacyHolds(allocation, endsAfterS, candidates);
+            }
+            return true;
+        });
+        int hash = AttemptId.hashReservationId(reservationId);
+        scanSummaries(0, summary -> {
+            if (summary.getMaxEndS() > endsAfterS) {
+                addLedgerHolds(summary, hash, endsAfterS, candidates);
+            }
+            return true;
+        });
+        return candidates.stream()
+                .filter(hold -> hold.getAllocation().getReservationId().equals(reservationId))
+                .toList();
+    }
+
+    private void addLedgerHolds(ChargeSummary summary, int hash, long endsAfterS, Set<Hold> holds) {
+        ByteBuffer hashes = summary.getReservationHashes().asReadOnlyByteBuffer();
+        for (long seq = summary.getFirstSeq(); hashes.hasRemaining(); seq++) {
+            if (hashes.getInt() == hash) {
+                long[] row = Objects.requireNonNull(Index.CHARGES.findRow(readBucket(summary), seq));
+                if (isLive(row, endsAfterS)) {
+                    holds.add(Projections.decodeHold(blocks.readFrame(row[Index.POSITION])));
+                }
+            }
+        }
+    }
+
+    /** An allocation of format version 1 names no attempt, so all segments of its origin are read. */
+    private void addLegacyHolds(Allocation allocation, long endsAfterS, Set<Hold> holds) {
+        String origin = allocation
+                .getReservationId()
+                .substring(0, allocation.getReservationId().indexOf('/'));
+        ByteString prefix = allocation.getIngress().isEmpty()
+                ? Table.SEGMENT.getFirstKey().concat(ByteString.copyFromUtf8(origin + '\0'))
+                : Table.SEGMENT.createKey(Attempt.newBuilder()
+                        .setTerm(allocation.getAttemptTerm())
+                        .setSequence(allocation.getAttemptSequence())
+                        .addDomains(origin)
+                        .build()
+                        .toByteString());
+        view.scan(prefix, prefix.concat(ByteString.fromHex("ff")), Segment.parser(), segment -> {
+            if (segment.getHold().getAllocation().equals(allocation)
+                    && hasLegacyAllocation(segment.getHold(), endsAfterS)) {
+                holds.add(segment.getHold());
+            }
+            return true;
+        });
+    }
+
+    private boolean hasLegacyAllocation(Hold hold, long endsAfterS) {
+        long endS = hold.getAllocation().getEndS();
+        return endS > endsAfterS
+                && view.get(
+                                StoreKeys.createAllocationKey(
+                                        endS, hold.getDecision().getSeq()),
+                                Allocation.parser())
+                        != null;
+    }
+
+    private static boolean isChargeCursor(ByteString cursor) {
+        return cursor.startsWith(Table.CHARGE_INDEX.getFirstKey());
+    }
+
+    private void scanSegmentRows(ByteString cursor, Predicate<Segment> visitor) {
+        if (isChargeCursor(cursor)) {
+            return;
+        }
+        view.scan(
+                cursor.isEmpty() ? Table.SEGMENT.getFirstKey() : cursor,
+                Table.SEGMENT.getEndKey(),
+                Segment.parser(),
+                segment -> {
+                    scannedCount++;
+                    // A tombstone does not contain its key, so no page ends at one.
+                    if (segment.hasHold() && (!visitor.test(segment) || scannedCount >= MAX_SCANNED_COUNT)) {
+                        nextCursor = StoreKeys.createSuccessorKey(
+                                Table.SEGMENT.createKey(segment.getHold().getAttempt()));
+                    }
+                    return nextCursor == null;
+                });
+    }
+
+    /** Continues the page unless it has ended, and returns the next cursor. It skips the buckets that end by {@code endsAfterS}. */
+    private @Nullable ByteString scanCharges(ByteString cursor, long endsAfterS, Predicate<long[]> visitor) {
+        long fromSeq =
+                isChargeCursor(cursor) ? Longs.fromByteArray(cursor.substring(1).toByteArray()) : 0;
+        if (nextCursor == null) {
+            scanSummaries(
+                    fromSeq,
+                    summary -> summary.getMaxEndS() <= endsAfterS
+                            ? continuePage(true, Index.getBucketStart(summary.getFirstSeq()) + Index.BUCKET_SIZE)
+                            : Index.CHARGES.scanBucket(
+                                    readBucket(summary).getRows(),
+                                    row -> row[Index.SEQ] < fromSeq
+                                            || continuePage(visitor.test(row), row[Index.SEQ] + 1)));
+        }
+        return nextCursor;
+    }
+
+    private boolean continuePage(boolean hasRoom, long nextSeq) {
+        if (!hasRoom || ++scannedCount >= MAX_SCANNED_COUNT) {
+            nextCursor = Table.CHARGE_INDEX.createKey(nextSeq);
+        }
+        return nextCursor == null;
+    }
+
+    private void scanSummaries(long fromSeq, Predicate<ChargeSummary> visitor) {
+        view.scan(
+                Table.CHARGE_SUMMARY.createKey(Index.getBucketStart(fromSeq)),
+                Table.CHARGE_SUMMARY.getEndKey(),
+                ChargeSummary.parser(),
+                visitor);
+    }
+
+    private IndexBucket readBucket(ChargeSummary summary) {
+        return Objects.requireNonNull(
+                view.get(Index.CHARGES.createKey(ByteString.EMPTY, 0, summary.getFirstSeq()), IndexBucket.parser()),
+                "a summary of charges has no bucket");
+    }
+
+    private Segment readSegment(long[] row) {
+        return Projections.decodeSegment(
+                blocks.readFrame(row[Index.POSITION]), blocks.readFrame(row[Index.COMMIT_POSITION]));
+    }
+
+    private boolean isLive(long[] chargeRow, long endsAfterS) {
+        long holdSeq = chargeRow[Index.HOLD_SEQ];
+        return chargeRow[Index.END_S] > endsAfterS
+                && !freedOffsets
+                        .computeIfAbsent(Index.getBucketStart(holdSeq), this::readFreedOffsets)
+                        .get(Index.getOffsetInBucket(holdSeq));
+    }
+
+    private BitSet readFreedOffsets(long firstSeq) {
+        BitSet offsets = new BitSet();
+        Table table = Table.FREED_ALLOCATION;
+        view.scan(
+                table.createKey(firstSeq), table.createKey(firstSeq + Index.BUCKET_SIZE), Int64Value.parser(), seq -> {
+                    offsets.set(Index.getOffsetInBucket(seq.getValue()));
+                    return true;
+                });
+        return offsets;
+    }
+}

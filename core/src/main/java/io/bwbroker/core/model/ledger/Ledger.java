@@ -1,0 +1,246 @@
+package io.bwbroker.core.model.ledger;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.ChargeSummary;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerBlock;
+import io.bwbroker.proto.LedgerCheckpoint;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends durable records to the store's blocks, and indexes them. {@link History} derives decisions, charges, allocations,
+ * events and segments from them. Whatever is incomplete, such as the last block, reaches the store only at a checkpoint.
+ * It is used on the state thread.
+ */
+public final class Ledger {
+    /** Decides when a lookup may read a key. */
+    public interface ReadScheduler {
+        /** Runs {@code read}, which gets {@code key} from the store: at once, later or never. */
+        void scheduleRead(ByteString key, Runnable read);
+    }
+
+    private final KeyValueStore store;
+    private final BlockWriter blocks;
+    private final BucketCache buckets;
+    private final Map<Long, Long> holdPositionsBySeq = new LinkedHashMap<>();
+    private final Runnable checkpointWriter = this::writeCheckpoint;
+    private final long firstDecisionSeq;
+
+    /** The unresolved holds of format versions 1 and 2, which the first change moves into the ledger. */
+    private List<Hold> legacyHolds;
+
+    private final ChargeSummary.Builder summary = ChargeSummary.newBuilder();
+    private AppendBuffer reservationHashes = new AppendBuffer(0);
+    private boolean changed;
+
+    /** {@code header} is the one in {@code store}. */
+    public Ledger(KeyValueStore store, StateHeader header) {
+        this.store = store;
+        // This scan comes first, because it runs the deferred writes of an earlier ledger of the same store.
+        legacyHolds = new History(store).listRows(Table.HOLD, Hold.parser());
+        blocks = new BlockWriter(store);
+        buckets = new BucketCache(store);
+        LedgerCheckpoint checkpoint = store.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
+        firstDecisionSeq = checkpoint == null ? header.getDecisionCount() + 1 : checkpoint.getFirstDecisionSeq();
+        if (checkpoint != null) {
+            BlockReader reader = new BlockReader(store);
+            for (long position : checkpoint.getHoldPositionsList()) {
+                holdPositionsBySeq.put(
+                        Projections.decodeDecision(reader.readFrame(position)).getSeq(), position);
+            }
+        }
+        ChargeSummary lastSummary = store.get(createSummaryKey(header.getChargeCount() + 1), ChargeSummary.parser());
+        if (lastSummary != null) {
+            summary.mergeFrom(lastSummary);
+            reservationHashes.appendBytes(lastSummary.getReservationHashes());
+        }
+    }
+
+    /** Call {@link #finishEntry} after the last change of a log entry. */
+    public void applyChange(LedgerChange change) {
+        changed = true;
+        if (!legacyHolds.isEmpty()) {
+            moveLegacyHolds();
+        }
+        switch (change) {
+            case LedgerChange.Held held -> {
+                long position = blocks.appendFrame(held.holdRecord());
+                holdPositionsBySeq.put(held.seq(), position);
+                addRow(Index.DECISIONS, ByteString.EMPTY, held.seq(), position);
+            }
+            case LedgerChange.Committed commit -> appendCommit(commit);
+            case LedgerChange.Published event ->
+                addRow(
+                        Index.EVENTS,
+                        ByteString.copyFromUtf8(event.feed()),
+                        event.seq(),
+                        blocks.appendFrame(event.details().toByteString()),
+                        event.type().getNumber(),
+                        event.timeMs());
+            case LedgerChange.Decided decided ->
+                addRow(Index.DECISIONS, ByteString.EMPTY, decided.seq(), blocks.appendFrame(decided.decisionRecord()));
+            case LedgerChange.Aborted aborted -> holdPositionsBySeq.remove(aborted.holdSeq());
+            case LedgerChange.Freed freed -> {
+                store.put(Table.FREED_ALLOCATION.createKey(freed.holdSeq()), Int64Value.of(freed.holdSeq()));
+                if (freed.holdSeq() < firstDecisionSeq) {
+                    store.delete(StoreKeys.createAllocationKey(freed.endS(), freed.holdSeq()));
+                }
+            }
+        }
+        if (store instanceof LedgerChange.Observer observer) {
+            observer.onLedgerChange(change);
+        }
+    }
+
+    public void finishEntry() {
+        if (changed) {
+            store.deferWrites(checkpointWriter);
+        }
+    }
+
+    /** Returns a view of every change so far, which blocks the state thread. Call it only while the state is loaded or an entry is applied. */
+    public History openHistory() {
+        writeCheckpoint();
+        return new History(store);
+    }
+
+    /**
+     * Passes the segment that the commit of {@code attempt} left to {@code onResult}, or null if the index has none. A row of
+     * {@link Table#SEGMENT} takes precedence. A new attempt needs no read, because its origin's latest bucket is cached.
+     */
+    public void findSegment(ByteString attempt, ReadScheduler scheduler, Consumer<@Nullable Segment> onResult) {
+        AttemptId id = AttemptId.parse(attempt);
+        ByteString key = id.createBucketKey();
+        Runnable lookup = () -> {
+            long[] row = buckets.getBucket(Index.ATTEMPTS, key).findRow(id.sequence());
+            if (row == null) {
+                onResult.accept(null);
+                return;
+            }
+            readFrame(
+                    row[Index.POSITION],
+                    scheduler,
+                    hold -> readFrame(row[Index.COMMIT_POSITION], scheduler, commit -> {
+                        Segment segment = Projections.decodeSegment(hold, commit);
+                        onResult.accept(segment.getHold().getAttempt().equals(attempt) ? segment : null);
+                    }));
+        };
+        if (buckets.containsBucket(key)) {
+            lookup.run();
+        } else {
+            scheduler.scheduleRead(key, lookup);
+        }
+    }
+
+    private void readFrame(long position, ReadScheduler scheduler, Consumer<ByteString> onResult) {
+        LedgerBlock open = blocks.getOpenBlock();
+        if (BlockReader.getBlockNumber(position) == open.getNumber()) {
+            onResult.accept(BlockReader.getFrame(open, position));
+            return;
+        }
+        ByteString key = Table.BLOCK.createKey(BlockReader.getBlockNumber(position));
+        // The copy keeps a waiting lookup from retaining a whole block.
+        scheduler.scheduleRead(
+                key,
+                () -> onResult.accept(
+                        ByteString.copyFrom(BlockReader.getFrame(store.get(key, LedgerBlock.parser()), position)
+                                .asReadOnlyByteBuffer())));
+    }
+
+    private void appendCommit(LedgerChange.Committed commit) {
+        Long heldPosition = holdPositionsBySeq.remove(commit.holdSeq());
+        long holdPosition = heldPosition != null ? heldPosition : blocks.appendFrame(commit.holdRecord());
+        long commitPosition = blocks.appendFrame(commit.commitRecord());
+        addRow(
+                Index.CHARGES,
+                ByteString.EMPTY,
+                commit.chargeSeq(),
+                holdPosition,
+                commitPosition,
+                commit.holdSeq(),
+                commit.endS());
+        if (commit.eventSeq() != 0) {
+            addRow(
+                    Index.EVENTS,
+                    ByteString.EMPTY,
+                    commit.eventSeq(),
+                    holdPosition,
+                    Event.Type.ALLOCATED_VALUE,
+                    commit.timeMs());
+        }
+        AttemptId id = AttemptId.parse(commit.attempt());
+        BucketCache.Bucket bucket = buckets.getBucket(Index.ATTEMPTS, id.createBucketKey());
+        // An origin that was rolled back, or is dishonest, may repeat a sequence number.
+        if (commit.holdSeq() < firstDecisionSeq || bucket.containsRow(id.sequence())) {
+            store.put(
+                    Table.SEGMENT.createKey(commit.attempt()),
+                    Projections.decodeSegment(commit.holdRecord(), commit.commitRecord()));
+        } else {
+            buckets.addRow(bucket, id.sequence(), holdPosition, commitPosition);
+        }
+        addToSummary(commit, id.reservationHash());
+    }
+
+    private void addRow(Index index, ByteString name, long... row) {
+        buckets.addRow(buckets.getBucket(index, index.createKey(name, 0, row[Index.SEQ])), row);
+    }
+
+    private void addToSummary(LedgerChange.Committed commit, int reservationHash) {
+        if (reservationHashes.getSize() == 0) {
+            summary.clear().setFirstSeq(commit.chargeSeq());
+        }
+        summary.setMaxEndS(Math.max(summary.getMaxEndS(), commit.endS()));
+        reservationHashes.appendInt(reservationHash);
+        if (Index.getOffsetInBucket(commit.chargeSeq() + 1) == 0) {
+            writeSummary();
+            reservationHashes = new AppendBuffer(Index.BUCKET_SIZE * Integer.BYTES);
+        }
+    }
+
+    private void writeSummary() {
+        if (reservationHashes.getSize() > 0) {
+            store.put(
+                    createSummaryKey(summary.getFirstSeq()),
+                    summary.setReservationHashes(reservationHashes.getContent()).build());
+        }
+    }
+
+    private static ByteString createSummaryKey(long chargeSeq) {
+        return Table.CHARGE_SUMMARY.createKey(Index.getBucketStart(chargeSeq));
+    }
+
+    private void moveLegacyHolds() {
+        for (Hold hold : legacyHolds) {
+            long seq = hold.getDecision().getSeq();
+            holdPositionsBySeq.put(seq, blocks.appendFrame(Projections.encodeHold(hold)));
+            store.delete(Table.HOLD.createKey(seq));
+        }
+        legacyHolds = List.of();
+    }
+
+    private void writeCheckpoint() {
+        if (changed) {
+            changed = false;
+            buckets.writeChanges();
+            writeSummary();
+            store.put(Table.OPEN_BLOCK.getFirstKey(), blocks.getOpenBlock());
+            store.put(
+                    Table.LEDGER_CHECKPOINT.getFirstKey(),
+                    LedgerCheckpoint.newBuilder()
+                            .setFirstDecisionSeq(firstDecisionSeq)
+                            .addAllHoldPositions(holdPositionsBySeq.values())
+                            .build());
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.bwbroker.core.model.ledger;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.proto.Event;
+
+/** What an applied record adds to the {@link Ledger} once it is durable. */
+public sealed interface LedgerChange {
+    /** A store that implements this sees each change in order with its writes, as the checker of a simulation must. */
+    interface Observer {
+        void onLedgerChange(LedgerChange change);
+    }
+
+    /** An admit decision and its unresolved hold. */
+    record Held(long seq, ByteString holdRecord) implements LedgerChange {}
+
+    /** A decision that holds nothing. */
+    record Decided(long seq, ByteString decisionRecord) implements LedgerChange {}
+
+    record Aborted(long holdSeq) implements LedgerChange {}
+
+    /** A charge, an allocation, a segment and, unless {@code eventSeq} is 0, an {@code ALLOCATED} event at {@code timeMs}. */
+    record Committed(
+            long holdSeq,
+            long chargeSeq,
+            long eventSeq,
+            long timeMs,
+            ByteString attempt,
+            long endS,
+            ByteString holdRecord,
+            ByteString commitRecord)
+            implements LedgerChange {}
+
+    record Freed(long holdSeq, long endS) implements LedgerChange {}
+
+    /** An event other than {@code ALLOCATED}. {@code details} has its remaining fields. */
+    record Published(String feed, long seq, Event.Type type, long timeMs, Event details) implements LedgerChange {}
+}

@@ -1,0 +1,88 @@
+package io.bwbroker.core.state;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.Ledger;
+import io.bwbroker.core.model.ledger.LedgerChange;
+import io.bwbroker.core.model.ledger.Projections;
+import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.proto.Segment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds, for a leader, the segments that have no row because they have not changed since their commit. */
+final class SegmentFinder {
+    private final KeyValueStore store;
+    private final Ledger ledger;
+    private final Map<ByteString, LedgerChange.Committed> pendingCommits = new HashMap<>();
+
+    /** By serialized attempt. */
+    private final RowCache cache = new RowCache();
+
+    private final Ledger.ReadScheduler residentReads;
+    private final Consumer<@Nullable Segment> resultCacher = this::cacheResult;
+    private boolean lookupFinished;
+    private @Nullable Segment result;
+
+    SegmentFinder(KeyValueStore store, Ledger ledger) {
+        this.store = store;
+        this.ledger = ledger;
+        residentReads = (key, read) -> {
+            if (store.isResident(key)) {
+                read.run();
+            }
+        };
+    }
+
+    /** Makes {@code commit} visible until it is durable. */
+    void addPendingCommit(LedgerChange.Committed commit) {
+        pendingCommits.put(commit.attempt(), commit);
+    }
+
+    void removePendingCommit(LedgerChange.Committed commit) {
+        pendingCommits.remove(commit.attempt());
+    }
+
+    @Nullable
+    Segment findSegment(ByteString attempt) {
+        loadSegment(attempt, (_, read) -> read.run());
+        return result;
+    }
+
+    /** Returns whether {@link #findSegment} would answer without reading the disk. */
+    boolean isResident(ByteString attempt) {
+        return loadSegment(attempt, residentReads);
+    }
+
+    void prefetch(ByteString attempt, Ledger.ReadScheduler scheduler, Runnable onLoaded) {
+        ledger.findSegment(attempt, scheduler, segment -> {
+            cacheResult(segment);
+            onLoaded.run();
+        });
+    }
+
+    /** Sets {@link #result} to the segment of {@code attempt}. Returns false if {@code scheduler} has left out a read. */
+    private boolean loadSegment(ByteString attempt, Ledger.ReadScheduler scheduler) {
+        result = (Segment) cache.findRow(attempt);
+        if (result != null) {
+            return true;
+        }
+        lookupFinished = false;
+        LedgerChange.Committed pending = pendingCommits.get(attempt);
+        if (pending != null) {
+            cacheResult(Projections.decodeSegment(pending.holdRecord(), pending.commitRecord()));
+        } else {
+            ledger.findSegment(attempt, scheduler, resultCacher);
+        }
+        return lookupFinished;
+    }
+
+    private void cacheResult(@Nullable Segment segment) {
+        lookupFinished = true;
+        result = segment;
+        if (segment != null && cache.findRow(segment.getHold().getAttempt()) == null) {
+            cache.addRow(segment.getHold().getAttempt(), segment);
+        }
+    }
+}

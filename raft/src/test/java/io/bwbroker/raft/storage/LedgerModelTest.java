@@ -1,0 +1,276 @@
+package io.bwbroker.raft.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Ledger;
+import io.bwbroker.core.model.ledger.LedgerChange;
+import io.bwbroker.core.model.ledger.Page;
+import io.bwbroker.core.model.ledger.Projections;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.CommitRecord;
+import io.bwbroker.proto.Decision;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.StateHeader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares what is derived from the ledger with plain lists, on a store that format version 2 has begun and that restarts. */
+class LedgerModelTest {
+    private static final int LEGACY_HOLD_COUNT = 200;
+    private static final int HOLD_COUNT = 4000;
+
+    private final TestStateThread stateThread = new TestStateThread();
+    private final Random random = new Random(1);
+    private final List<Hold> holds = new ArrayList<>();
+    private final List<Hold> liveHolds = new ArrayList<>();
+    private final List<Decision> decisions = new ArrayList<>();
+    private final List<LedgerEntry> charges = new ArrayList<>();
+    private final List<Event> events = new ArrayList<>();
+    private final Map<ByteString, Segment> segments = new LinkedHashMap<>();
+    private long eventSeq;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void derivedRecordsMatchTheModel() {
+        RocksStore store = RocksStore.open(directory, stateThread);
+        writeLegacyRows(store);
+        checkHistory(store);
+        Ledger ledger = openLedger(store);
+        for (int offset = 1; decisions.size() < HOLD_COUNT; offset++) {
+            for (int count = random.nextInt(40); count > 0; count--) {
+                applyRandomChange(ledger, store);
+            }
+            ledger.finishEntry();
+            store.markApplied(new LogPosition(offset, 1));
+            if (offset % 70 == 1) {
+                store.close();
+                store = RocksStore.open(directory, stateThread);
+                ledger = openLedger(store);
+            }
+            if (offset % 100 == 1) {
+                checkHistory(store);
+                checkLookups(ledger, store);
+            }
+        }
+        store.close();
+    }
+
+    private Ledger openLedger(RocksStore store) {
+        return new Ledger(
+                store,
+                StateHeader.newBuilder()
+                        .setDecisionCount(decisions.size())
+                        .setChargeCount(charges.size())
+                        .build());
+    }
+
+    /** Some attempts share their sequence number or their reservation, and they fill more buckets than are cached. */
+    private Hold createHold() {
+        long seq = decisions.size() + 1L;
+        String origin = "d" + random.nextInt(3);
+        Attempt attempt = Attempt.newBuilder()
+                .setTerm(1)
+                .setSequence(random.nextBoolean() ? seq / 8 : random.nextInt(100_000))
+                .addDomains(origin)
+                .setCustomer("jelvane")
+                .setRequestId("r" + random.nextInt(HOLD_COUNT))
+                .setSource("stadium")
+                .setDestination("studio")
+                .setMbps(1)
+                .setStartS(1)
+                .setEndS(seq + 1 + random.nextInt(100))
+                .setArrivalMs(seq)
+                .build();
+        Hold hold = Hold.newBuilder()
+                .setAttempt(attempt.toByteString())
+                .setDecision(Decision.newBuilder().setSeq(seq).setAdmitted(true))
+                .setOffer(Offer.newBuilder().setPriceMicros(seq))
+                .setAllocation(Allocation.newBuilder()
+                        .setReservationId(origin + "/jelvane/" + attempt.getRequestId())
+                        .setEndS(attempt.getEndS())
+                        .setIngress(seq % 2 == 0 ? "" : "link")
+                        .setAttemptTerm(1)
+                        .setAttemptSequence(attempt.getSequence()))
+                .build();
+        decisions.add(hold.getDecision());
+        return hold;
+    }
+
+    private void recordCommit(Hold hold) {
+        liveHolds.add(hold);
+        charges.add(LedgerEntry.newBuilder()
+                .setSeq(charges.size() + 1L)
+                .setReservationId(hold.getAllocation().getReservationId())
+                .setAmountMicros(hold.getDecision().getSeq())
+                .setTimeMs(9)
+                .build());
+        segments.put(hold.getAttempt(), Segment.newBuilder().setHold(hold).build());
+        recordEvent(Event.Type.ALLOCATED, hold);
+    }
+
+    private void recordEvent(Event.Type type, Hold hold) {
+        eventSeq += random.nextInt(500) == 0 ? 1_000_000 : 1;
+        events.add(Event.newBuilder()
+                .setSeq(eventSeq)
+                .setType(type)
+                .setTimeMs(5)
+                .setAllocation(hold.getAllocation())
+                .build());
+    }
+
+    private void writeLegacyRows(RocksStore store) {
+        for (long seq = 1; seq <= LEGACY_HOLD_COUNT; seq++) {
+            Hold hold = createHold();
+            store.put(Table.DECISION.createKey(seq), hold.getDecision());
+            if (seq % 10 == 0) {
+                holds.add(hold);
+                store.put(Table.HOLD.createKey(seq), hold);
+                continue;
+            }
+            recordCommit(hold);
+            store.put(Table.CHARGE.createKey(charges.size()), charges.getLast());
+            store.put(StoreKeys.createEventKey("", eventSeq), events.getLast());
+            store.put(StoreKeys.createAllocationKey(hold.getAllocation().getEndS(), seq), hold.getAllocation());
+            store.put(Table.SEGMENT.createKey(hold.getAttempt()), segments.get(hold.getAttempt()));
+        }
+    }
+
+    private void applyRandomChange(Ledger ledger, RocksStore store) {
+        int action = random.nextInt(20);
+        if (action < 9 || holds.isEmpty()) {
+            holds.add(createHold());
+            ledger.applyChange(new LedgerChange.Held(decisions.size(), Projections.encodeHold(holds.getLast())));
+            return;
+        }
+        List<Hold> source = action < 17 ? holds : liveHolds;
+        Hold hold = source.remove(random.nextInt(source.size()));
+        long seq = hold.getDecision().getSeq();
+        long endS = hold.getAllocation().getEndS();
+        if (action < 16) {
+            recordCommit(hold);
+            ByteString commitRecord = RecordCodec.encodeRecord(LogRecord.newBuilder()
+                    .setCommit(CommitRecord.newBuilder().setHoldSeq(seq).setTimeMs(9))
+                    .build());
+            ledger.applyChange(new LedgerChange.Committed(
+                    seq,
+                    charges.size(),
+                    eventSeq,
+                    5,
+                    hold.getAttempt(),
+                    endS,
+                    Projections.encodeHold(hold),
+                    commitRecord));
+        } else if (action == 16) {
+            ledger.applyChange(new LedgerChange.Aborted(seq));
+        } else {
+            recordEvent(Event.Type.FREED, hold);
+            ledger.applyChange(new LedgerChange.Freed(seq, endS));
+            ledger.applyChange(new LedgerChange.Published(
+                    "",
+                    eventSeq,
+                    Event.Type.FREED,
+                    5,
+                    Event.newBuilder().setAllocation(hold.getAllocation()).build()));
+            segments.put(
+                    hold.getAttempt(),
+                    Segment.newBuilder().setHold(hold).setReleasedAtS(1).build());
+            store.put(Table.SEGMENT.createKey(hold.getAttempt()), segments.get(hold.getAttempt()));
+        }
+    }
+
+    private void checkHistory(RocksStore store) {
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            History history = new History(snapshot);
+            assertThat(history.listHolds()).isEqualTo(holds);
+            checkSequences(history, 0);
+            checkSequences(history, random.nextInt(charges.size()));
+            checkLiveHolds(history, 0);
+            checkLiveHolds(history, decisions.size() / 2);
+            assertSameElements(listPages(cursor -> history.listSegments(cursor, _ -> true, 77)), segments.values());
+            segments.forEach((attempt, expected) ->
+                    assertThat(history.findSegment(attempt)).isEqualTo(expected));
+            holds.forEach(
+                    hold -> assertThat(history.findSegment(hold.getAttempt())).isNull());
+        }
+    }
+
+    private void checkSequences(History history, int skippedCount) {
+        List<Decision> actualDecisions = new ArrayList<>();
+        history.scanDecisions(skippedCount, actualDecisions::add);
+        assertThat(actualDecisions).isEqualTo(decisions.subList(skippedCount, decisions.size()));
+        List<LedgerEntry> actualCharges = new ArrayList<>();
+        history.scanCharges(skippedCount, actualCharges::add);
+        assertThat(actualCharges).isEqualTo(charges.subList(skippedCount, charges.size()));
+        assertThat(history.listEvents(
+                        "", skippedCount == 0 ? 0 : events.get(skippedCount - 1).getSeq(), 1000))
+                .isEqualTo(events.stream().skip(skippedCount).limit(1000).toList());
+        assertThat(history.listEvents("jelvane", 0, 1)).isEmpty();
+    }
+
+    private void checkLiveHolds(History history, long endsAfterS) {
+        List<Hold> expected = liveHolds.stream()
+                .filter(hold -> hold.getAllocation().getEndS() > endsAfterS)
+                .toList();
+        assertSameElements(listPages(cursor -> history.listLiveHolds(cursor, endsAfterS, _ -> true, 77)), expected);
+        List<Allocation> allocations = new ArrayList<>();
+        history.scanAllocations(endsAfterS, allocations::add);
+        assertSameElements(allocations, Lists.transform(expected, Hold::getAllocation));
+        for (int index = 0; index < charges.size(); index += 17) {
+            String id = charges.get(index).getReservationId();
+            assertSameElements(
+                    history.findLiveHolds(id, endsAfterS),
+                    expected.stream()
+                            .filter(hold ->
+                                    hold.getAllocation().getReservationId().equals(id))
+                            .toList());
+        }
+    }
+
+    private void checkLookups(Ledger ledger, RocksStore store) {
+        List<ByteString> attempts = new ArrayList<>(segments.keySet());
+        attempts.removeIf(attempt -> store.get(Table.SEGMENT.createKey(attempt), Segment.parser()) != null);
+        attempts.addAll(Lists.transform(holds, Hold::getAttempt));
+        attempts.add(ByteString.copyFromUtf8("malformed"));
+        List<Segment> actual = new ArrayList<>();
+        attempts.forEach(attempt -> ledger.findSegment(attempt, (_, read) -> read.run(), actual::add));
+        assertThat(actual).isEqualTo(Lists.transform(attempts, segments::get));
+    }
+
+    private static <T> void assertSameElements(Collection<T> actual, Collection<T> expected) {
+        assertThat(actual).hasSameSizeAs(expected);
+        assertThat(new HashSet<>(actual)).isEqualTo(new HashSet<>(expected));
+    }
+
+    private static <T> List<T> listPages(Function<ByteString, Page<T>> reader) {
+        List<T> rows = new ArrayList<>();
+        for (ByteString cursor = ByteString.EMPTY; cursor != null; ) {
+            Page<T> page = reader.apply(cursor);
+            rows.addAll(page.rows());
+            cursor = page.nextCursor();
+        }
+        return rows;
+    }
+}
