@@ -59,4 +59,30 @@
   <sbe:message name="CompletionRecord" id="3">
     <data name="reservationKey" id="20" type="ShortBytes"/>
   </sbe:message>
+
+  <!--
+    Version 3 of a session's frames: a sequence of these messages. Each HoldSignal gets the next number of its direction of the
+    session, from 0 on. The other three signals of a setup refer to that number, each at most once and in this order.
+  -->
+  <sbe:message name="HoldSignal" id="11">
+    <data name="attempt" id="5" type="ShortBytes" description="At most 1024 bytes."/>
+  </sbe:message>
+  <sbe:message name="HeldSignal" id="12">
+    <field name="number" id="30" type="int64"/>
+    <data name="offers" id="6" type="ShortBytes" description="More than 2048 bytes end the number."/>
+  </sbe:message>
+  <sbe:message name="CommitSignal" id="13" description="It has the offers of the HeldSignal.">
+    <field name="number" id="30" type="int64"/>
+    <data name="receipts" id="31" type="ShortBytes"/>
+  </sbe:message>
+  <sbe:message name="CommittedSignal" id="14">
+    <field name="number" id="30" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FullSignal" id="15" description="Any signal may be sent in this form.">
+    <data name="signal" id="32" type="LongBytes" description="A Signal."/>
+  </sbe:message>
+  <!-- A node sends at most 2048 HoldSignals beyond the last count, and refers only to the last 2048 that it has sent or received. -->
+  <sbe:message name="ReceivedCount" id="16">
+    <field name="holdCount" id="33" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -1,6 +1,7 @@
 package io.bwbroker.node;
 
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.peer.PeerNetwork;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Directory;
@@ -86,6 +87,11 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public void sendSignal(String domainId, Signal signal) {
+        sendSignal(domainId, new PeerSignal.Message(signal));
+    }
+
+    @Override
+    public void sendSignal(String domainId, PeerSignal signal) {
         platform.sendSignal(peers.getNeighbours(), eventLoop, domainId, signal);
     }
 

@@ -1,7 +1,7 @@
 package io.bwbroker.node;
 
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.peer.Neighbours;
-import io.bwbroker.proto.Signal;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** The wall clock and the way out for signals. A program that embeds a node may replace them. */
@@ -14,7 +14,7 @@ public interface NodePlatform {
 
     /** Called on {@code stateThread}, the only thread that may use {@code neighbours}. */
     default void sendSignal(
-            Neighbours neighbours, ScheduledExecutorService stateThread, String domainId, Signal signal) {
-        neighbours.sendSignal(domainId, signal);
+            Neighbours neighbours, ScheduledExecutorService stateThread, String domainId, PeerSignal signal) {
+        neighbours.sendPeerSignal(domainId, signal);
     }
 }

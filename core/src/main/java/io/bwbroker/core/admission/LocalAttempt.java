@@ -2,10 +2,14 @@ package io.bwbroker.core.admission;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class LocalAttempt extends DecodedAttempt {
     private final AttemptContext context;
     private @Nullable ByteString segmentKey;
+    /** The {@link AttemptSignal#number} of the last signal from each side, which lets the next one to that side be short. */
+    private long upstreamNumber = AttemptSignal.NO_NUMBER;
+
+    private long downstreamNumber = AttemptSignal.NO_NUMBER;
 
     public LocalAttempt(DecodedAttempt attempt, AttemptContext context) {
         super(attempt);
@@ -52,6 +60,25 @@ public final class LocalAttempt extends DecodedAttempt {
 
     public boolean hasContext() {
         return context != AttemptContext.getDefaultInstance();
+    }
+
+    /** {@code signal} is valid and plain. */
+    public void recordNumber(AttemptSignal signal) {
+        if (isSentDownstream(signal.type())) {
+            upstreamNumber = signal.number();
+        } else {
+            downstreamNumber = signal.number();
+        }
+    }
+
+    /** Returns a signal that has no other fields. */
+    public AttemptSignal createPlainSignal(Signal.Type type, OfferList offers, ReceiptList receipts) {
+        return new AttemptSignal(
+                type, getAttemptKey(), offers, receipts, isSentDownstream(type) ? downstreamNumber : upstreamNumber);
+    }
+
+    private static boolean isSentDownstream(Signal.Type type) {
+        return type == Signal.Type.HOLD || type == Signal.Type.COMMIT;
     }
 
     /** Returns a refusal by this domain, to which the caller may add a link or a rule. */

@@ -32,6 +32,11 @@ public interface BrokerEnvironment {
     /** Sends to the leader of a neighbour. The signal may be lost, repeated or reordered. */
     void sendSignal(String domainId, Signal signal);
 
+    /** An environment with a {@code SignalCodec} passes {@code signal} on without building the message. */
+    default void sendSignal(String domainId, PeerSignal signal) {
+        sendSignal(domainId, signal.toMessage());
+    }
+
     /** Reports a durable configuration, on every node: after a restore and after each change. */
     void onConfigDurable(DomainConfig config);
 

@@ -12,4 +12,8 @@ public interface NeighbourListener {
 
     /** {@code domainId} is authenticated by the sender's certificate. Nothing in {@code signal} is trusted. */
     void onSignal(String domainId, Signal signal);
+
+    default void onSignal(String domainId, PeerSignal signal) {
+        onSignal(domainId, signal.toMessage());
+    }
 }

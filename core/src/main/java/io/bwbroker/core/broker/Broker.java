@@ -7,6 +7,7 @@ import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.StateMachine;
@@ -15,6 +16,7 @@ import io.bwbroker.core.config.ConfigValidator;
 import io.bwbroker.core.disruption.NoticeSender;
 import io.bwbroker.core.disruption.OutageHandler;
 import io.bwbroker.core.disruption.TerminationHandler;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
@@ -238,7 +240,6 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onSignal(String neighbourId, Signal signal) {
-        // The hottest call, so it allocates no lambda for runAsLeader.
         Leadership leader = leadership;
         if (leader != null) {
             if (signal.getType() == Signal.Type.DISRUPTED || signal.getType() == Signal.Type.NOTED) {
@@ -249,6 +250,18 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 leader.guard.onBorderMessage(neighbourId, signal);
             }
             leader.scheduler.runTasks();
+        }
+    }
+
+    @Override
+    public void onSignal(String neighbourId, PeerSignal signal) {
+        // The hottest call, so it allocates no lambda for runAsLeader.
+        Leadership leader = leadership;
+        if (leader != null && signal instanceof AttemptSignal plain && plain.isPlain()) {
+            leader.participant.onAttemptSignal(neighbourId, plain);
+            leader.scheduler.runTasks();
+        } else {
+            onSignal(neighbourId, signal.toMessage());
         }
     }
 

@@ -7,6 +7,7 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.ReservationRebuilder;
@@ -227,13 +228,13 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     @Override
-    public boolean interceptSignal(LocalAttempt local, Signal signal, boolean active) {
-        return switch (signal.getType()) {
+    public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
+        return switch (signal.type()) {
             case HOLD, PROBE, QUOTE -> interceptAdmission(local, signal);
-            case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal);
+            case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal.toMessage());
             case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local, signal);
             case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local, signal);
-            case HELD, REFUSED -> !active && interceptVote(local, signal);
+            case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
             // The scan may bring the time at which the lost state has released.
             case RELEASE -> recovery.awaitsFirstScan(local.getUpstreamDomain());
             default -> false;
@@ -241,7 +242,7 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     /** A transit hold need not wait: each of its two borders brings its evidence before the signal that leads to a vote. */
-    private boolean interceptAdmission(LocalAttempt local, Signal signal) {
+    private boolean interceptAdmission(LocalAttempt local, AttemptSignal signal) {
         if (recovery.isSuspended()) {
             Signal answer = Signal.newBuilder()
                     .setType(Signal.Type.UNREACHABLE)
@@ -272,7 +273,7 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
-    private boolean interceptPresumption(LocalAttempt local, Signal signal) {
+    private boolean interceptPresumption(LocalAttempt local, AttemptSignal signal) {
         if (log.findSegment(local.key()) != null) {
             return false;
         }
@@ -337,7 +338,7 @@ public final class RollbackGuard implements SignalFilter {
         }
     }
 
-    private boolean delayUntilWitnesses(String senderId, Signal signal) {
+    private boolean delayUntilWitnesses(String senderId, AttemptSignal signal) {
         if (witnessWait.isWaiting()) {
             witnessWait.runAfterWait(() -> participant.onSignal(senderId, signal));
         }

@@ -1,10 +1,8 @@
 package io.bwbroker.core.signalling;
 
-import static io.bwbroker.core.signalling.SignalSender.createSignal;
-
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
@@ -12,11 +10,8 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +26,8 @@ record CommitHandler(
         CommitReceipts commitReceipts,
         ReleaseHandler releases) {
     /** {@code offers} starts with this domain's own. */
-    void onCommit(LocalAttempt local, List<Offer> offers, List<ByteString> receipts) {
-        Participation participation = participations.find(local.key());
+    void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding()) {
             if (!isOwnVote(participation, offers)) {
                 sender.logRejection(local, "COMMIT with a wrong MAC");
@@ -45,23 +40,19 @@ record CommitHandler(
 
     /** Adds the commit to {@code record}. The price is that of the hold, whatever {@code offers} says of it. */
     void appendCommit(
-            Participation participation,
-            List<Offer> offers,
-            List<ByteString> upstreamReceipts,
-            LogRecord.Builder record) {
+            Participation participation, OfferList offers, ReceiptList upstreamReceipts, LogRecord.Builder record) {
         if (participation.hold.getExtension().hasContext()) {
             releases.releaseIfUntracked(participation.hold.toHold());
         }
-        participation.receipts =
-                addOwnReceipt(participation, offers.subList(1, offers.size()), upstreamReceipts, record);
-        participation.downstreamOffers = offers.subList(1, offers.size());
+        participation.receipts = addOwnReceipt(participation, offers.dropFirst(), upstreamReceipts, record);
+        participation.downstreamOffers = offers.dropFirst();
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
         participation.entry = log.append(RecordCodec.encodeCommit(
                 participation.hold.getSeq(),
                 environment.getDomainTimeMs(),
-                OfferList.copyOf(participation.downstreamOffers),
-                ReceiptList.copyOf(participation.receipts),
+                participation.downstreamOffers,
+                participation.receipts,
                 record.hasReservation() ? record.build() : LogRecord.getDefaultInstance()));
         participation.entry.markAwaited();
         if (!record.getReservation().getGroupId().isEmpty()) {
@@ -88,9 +79,8 @@ record CommitHandler(
             onCommitted(local);
             return true;
         }
-        Signal.Builder commit = createSignal(Signal.Type.COMMIT, local)
-                .addAllOffers(Objects.requireNonNull(participation.downstreamOffers))
-                .addAllReceipts(participation.receipts);
+        AttemptSignal commit = participation.local.createPlainSignal(
+                Signal.Type.COMMIT, Objects.requireNonNull(participation.downstreamOffers), participation.receipts);
         if (local.isOrigin()) {
             // Rule 8: once every hold is durable, a later leader of the origin reaches the same decision.
             participation.holdEntry.runWhenDurable(() -> sender.sendDownstream(local, commit));
@@ -110,34 +100,30 @@ record CommitHandler(
     }
 
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
-    private boolean isOwnVote(Participation participation, List<Offer> offers) {
+    private boolean isOwnVote(Participation participation, OfferList offers) {
         return participation.vote.equals(offers)
-                || offers.getFirst().getMac()
-                        == signer.computeMac(participation.hold, offers.subList(1, offers.size()));
+                || offers.getFirstMac() == signer.computeMac(participation.hold, offers.dropFirst());
     }
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */
-    private List<ByteString> addOwnReceipt(
+    private ReceiptList addOwnReceipt(
             Participation participation,
-            List<Offer> downstreamOffers,
-            List<ByteString> upstreamReceipts,
+            OfferList downstreamOffers,
+            ReceiptList upstreamReceipts,
             LogRecord.Builder record) {
         if (participation.local.isLast()) {
             return upstreamReceipts;
         }
-        List<ByteString> receipts = new ArrayList<>(upstreamReceipts.size() + 1);
-        receipts.addAll(upstreamReceipts);
-        receipts.add(commitReceipts.createReceipt(
+        return upstreamReceipts.withReceipt(commitReceipts.createReceipt(
                 participation.local,
                 participation.hold,
                 downstreamOffers,
                 record.hasReservation() ? record.getReservation() : null));
-        return receipts;
     }
 
     /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */
     private @Nullable Participation findCommitted(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null) {
             return participation.isHolding() ? null : participation;
         }
@@ -146,8 +132,8 @@ record CommitHandler(
             return null;
         }
         participation = participations.add(local, LoggedHold.fromMessage(segment.getHold()), log.getOpenEntry());
-        participation.downstreamOffers = segment.getDownstreamOffersList();
-        participation.receipts = segment.getCommitReceiptsList();
+        participation.downstreamOffers = OfferList.copyOf(segment.getDownstreamOffersList());
+        participation.receipts = ReceiptList.copyOf(segment.getCommitReceiptsList());
 
         return participation;
     }

@@ -6,6 +6,8 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
@@ -14,7 +16,6 @@ import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
@@ -64,7 +65,7 @@ final class HoldHandler {
     }
 
     void onHold(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null) {
             if (participation.isHolding() && !sender.reportIfUnreachable(local)) {
                 forwardHold(participation);
@@ -85,42 +86,40 @@ final class HoldHandler {
     /** Passes the HOLD on without waiting for replication, or votes if the path ends here. */
     void forwardHold(Participation participation) {
         if (participation.local.isLast()) {
-            onHeld(participation, List.of());
+            onHeld(participation, OfferList.EMPTY);
+        } else if (!participation.recovering && !participation.local.hasContext()) {
+            sender.sendDownstream(
+                    participation.local,
+                    participation.local.createPlainSignal(Signal.Type.HOLD, OfferList.EMPTY, ReceiptList.EMPTY));
         } else {
             Signal.Type type = participation.recovering ? Signal.Type.RECOVER : Signal.Type.HOLD;
             sender.sendDownstream(participation.local, createSignal(type, participation.local));
         }
     }
 
-    void onHeld(@Nullable Participation participation, List<Offer> downstreamOffers) {
+    void onHeld(@Nullable Participation participation, OfferList downstreamOffers) {
         if (participation != null && participation.isHolding()) {
             answerWhenDurable(participation, downstreamOffers, null);
         }
     }
 
     /** Returns the offers that it has sent. */
-    List<Offer> sendHeld(LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers) {
-        Offer offer = hold.getOffer().getFirst().toBuilder()
-                .setMac(signer.computeMac(hold, downstreamOffers))
-                .build();
-        Signal held = createSignal(Signal.Type.HELD, local)
-                .addOffers(offer)
-                .addAllOffers(downstreamOffers)
-                .build();
-        sender.sendUpstream(local, held);
-        return held.getOffersList();
+    OfferList sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
+        OfferList vote = hold.getOffer().createVote(signer.computeMac(hold, downstreamOffers), downstreamOffers);
+        sender.sendUpstream(local, local.createPlainSignal(Signal.Type.HELD, vote, ReceiptList.EMPTY));
+        return vote;
     }
 
     /** Rule 1: the hold stays until the origin aborts. */
     void onRefused(@Nullable Participation participation, Refusal refusal) {
         if (participation != null && participation.isHolding()) {
-            answerWhenDurable(participation, List.of(), refusal);
+            answerWhenDurable(participation, OfferList.EMPTY, refusal);
         }
     }
 
     /** Rule 3: relayed even without a hold, which a failover may have lost here but not downstream. */
     void onAbort(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null ? !participation.isHolding() : isCommitted(local)) {
             sender.logRejection(local, "ABORT of a committed attempt");
             return;
@@ -156,7 +155,7 @@ final class HoldHandler {
     /** Drops the hold or the queued HOLD of an attempt that is not committed. */
     void dropAttempt(LocalAttempt local) {
         queue.remove(local);
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null) {
             dropHold(participation);
         }
@@ -228,8 +227,7 @@ final class HoldHandler {
      * Rule 3: a vote needs this domain's own durable hold. The origin does not wait here, because its decision follows its
      * hold in the same log.
      */
-    private void answerWhenDurable(
-            Participation participation, List<Offer> downstreamOffers, @Nullable Refusal refusal) {
+    private void answerWhenDurable(Participation participation, OfferList downstreamOffers, @Nullable Refusal refusal) {
         if (participation.local.isOrigin()) {
             sendAnswer(participation, downstreamOffers, refusal);
         } else {
@@ -238,7 +236,7 @@ final class HoldHandler {
     }
 
     /** Sends {@code HELD} if {@code refusal} is null, and nothing if the hold has ended meanwhile. */
-    private void sendAnswer(Participation participation, List<Offer> downstreamOffers, @Nullable Refusal refusal) {
+    private void sendAnswer(Participation participation, OfferList downstreamOffers, @Nullable Refusal refusal) {
         if (participation.removed || !participation.isHolding()) {
             return;
         }

@@ -4,7 +4,10 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
@@ -94,7 +97,10 @@ public final class Participant implements NeighbourListener {
 
     /** Starts or repeats a {@code HOLD}, {@code RECOVER}, {@code PROBE} or {@code QUOTE}, or ends it with {@code ABORT}. */
     public void sendFromOrigin(LocalAttempt local, Signal.Type type) {
-        dispatchSignal(local, SignalSender.createSignal(type, local).build(), participations.find(local.key()));
+        dispatchSignal(
+                local,
+                local.createPlainSignal(type, OfferList.EMPTY, ReceiptList.EMPTY),
+                participations.find(local.getAttemptKey()));
     }
 
     /** Ends a {@code HOLD} of this leader. In a race most never leave the origin, and those need no {@code ABORT}. */
@@ -109,8 +115,9 @@ public final class Participant implements NeighbourListener {
     /** Appends the origin's decision, in {@code record} with the new value of the reservation. */
     public void decideAttempt(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
         Participation participation =
-                Objects.requireNonNull(participations.find(local.key()), "the origin has no hold");
-        commits.appendCommit(participation, offers, List.of(), record);
+                Objects.requireNonNull(participations.find(local.getAttemptKey()), "the origin has no hold");
+        commits.appendCommit(participation, OfferList.copyOf(offers), ReceiptList.EMPTY, record);
+
         holds.scheduleQueueCheck();
     }
 
@@ -152,7 +159,7 @@ public final class Participant implements NeighbourListener {
 
     /** Gives up the hold of {@code local}, which does not originate here. */
     public void writeOffHold(LocalAttempt local) {
-        holds.writeOff(Objects.requireNonNull(participations.find(local.key())));
+        holds.writeOff(Objects.requireNonNull(participations.find(local.getAttemptKey())));
     }
 
     /** Frees the allocations that {@code hold} replaces or has borrowed from, for a commit that is recovered. */
@@ -162,13 +169,13 @@ public final class Participant implements NeighbourListener {
 
     /** Returns the unresolved hold of the attempt, if there is one. */
     public @Nullable Hold findHold(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         return participation != null && participation.isHolding() ? participation.hold.toHold() : null;
     }
 
     /** Returns whether the attempt has a hold for which no leader of this domain has voted. */
     public boolean hasUnansweredHold(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         return participation != null && participation.revocable;
     }
 
@@ -200,22 +207,24 @@ public final class Participant implements NeighbourListener {
 
     @Override
     public void onSignal(String neighbourId, Signal signal) {
-        Participation participation = participations.find(signal.getAttempt());
+        onAttemptSignal(neighbourId, AttemptSignal.fromMessage(signal));
+    }
+
+    public void onAttemptSignal(String neighbourId, AttemptSignal signal) {
+        Participation participation = participations.find(signal.attempt());
         LocalAttempt local =
-                participation != null ? participation.local : LocalAttempt.parse(signal.getAttempt(), domainId);
+                participation != null ? participation.local : LocalAttempt.parse(signal.attempt(), domainId);
         String problem =
                 local == null ? "the attempt is malformed" : SignalValidator.findProblem(neighbourId, local, signal);
         if (local == null || problem != null) {
-            sender.logRejection(local, signal.getType() + " from " + neighbourId + ": " + problem);
-        } else if (participation != null
-                || !needsSegment(signal.getType())
-                || reader.isResident(local.getSegmentKey())) {
+            sender.logRejection(local, signal.type() + " from " + neighbourId + ": " + problem);
+        } else if (participation != null || !needsSegment(signal.type()) || reader.isResident(local.getSegmentKey())) {
             filterAndDispatch(local, signal, participation);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
             reader.prefetch(local.getSegmentKey(), () -> {
                 pendingPrefetchCount--;
-                filterAndDispatch(local, signal, participations.find(local.key()));
+                filterAndDispatch(local, signal, participations.find(local.getAttemptKey()));
             });
         }
     }
@@ -252,22 +261,31 @@ public final class Participant implements NeighbourListener {
         });
     }
 
-    private void filterAndDispatch(LocalAttempt local, Signal signal, @Nullable Participation participation) {
+    private void filterAndDispatch(LocalAttempt local, AttemptSignal signal, @Nullable Participation participation) {
+        if (signal.isPlain()) {
+            local.recordNumber(signal);
+        }
         if (!filter.interceptSignal(local, signal, participation != null)) {
-            dispatchSignal(signal.hasContext() ? local.withContext(signal.getContext()) : local, signal, participation);
+            dispatchSignal(
+                    signal.extension().hasContext()
+                            ? local.withContext(signal.extension().getContext())
+                            : local,
+                    signal,
+                    participation);
         }
     }
 
-    private void dispatchSignal(LocalAttempt local, Signal signal, @Nullable Participation participation) {
-        switch (signal.getType()) {
+    private void dispatchSignal(LocalAttempt local, AttemptSignal received, @Nullable Participation participation) {
+        Signal signal = received.extension();
+        switch (received.type()) {
             case HOLD -> holds.onHold(local);
             case RECOVER -> recoveries.onRecover(local);
-            case HELD -> holds.onHeld(participation, signal.getOffersList());
+            case HELD -> holds.onHeld(participation, received.offers());
             case REFUSED -> holds.onRefused(participation, signal.getRefusal());
             case ABORT -> holds.onAbort(local);
             case INQUIRE -> onInquire(local);
             case COMMIT -> {
-                commits.onCommit(local, signal.getOffersList(), signal.getReceiptsList());
+                commits.onCommit(local, received.offers(), received.receipts());
                 holds.scheduleQueueCheck();
             }
             case COMMITTED -> commits.onCommitted(local);
@@ -288,7 +306,7 @@ public final class Participant implements NeighbourListener {
             case SUPERSEDED -> releases.onSuperseded(local);
             case PROBE, QUOTE -> {
                 if (participation == null) {
-                    probes.onProbe(local, signal.getType());
+                    probes.onProbe(local, received.type());
                 }
             }
             case CLEAR -> probes.onClear(local, signal);

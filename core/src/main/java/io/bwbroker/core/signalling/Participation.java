@@ -1,11 +1,10 @@
 package io.bwbroker.core.signalling;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.state.PendingEntry;
-import io.bwbroker.proto.Offer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader remembers of an attempt that it holds for, or has committed and not yet acknowledged. */
@@ -20,14 +19,14 @@ final class Participation {
     PendingEntry entry;
 
     /** The offers of the last {@code HELD} from this leader. */
-    List<Offer> vote = List.of();
+    OfferList vote = OfferList.EMPTY;
 
     /** Non-null once the commit record is appended. */
     @Nullable
-    List<Offer> downstreamOffers;
+    OfferList downstreamOffers;
 
     /** As {@code Segment.commit_receipts}, once the commit record is appended. */
-    List<ByteString> receipts = List.of();
+    ReceiptList receipts = ReceiptList.EMPTY;
 
     /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */
     boolean revocable;

@@ -1,8 +1,8 @@
 package io.bwbroker.core.signalling;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns a leader's participations. One exists from an attempt's hold until its abort or its {@code COMMITTED}. */
 final class ParticipationTable {
-    private final Map<ByteString, Participation> participationsByKey = new LinkedHashMap<>();
+    private final Map<AttemptKey, Participation> participationsByKey = new LinkedHashMap<>();
     private final Scheduler scheduler;
 
     ParticipationTable(Scheduler scheduler) {
@@ -22,12 +22,12 @@ final class ParticipationTable {
     }
 
     @Nullable
-    Participation find(ByteString attemptKey) {
+    Participation find(AttemptKey attemptKey) {
         return participationsByKey.get(attemptKey);
     }
 
     boolean contains(LocalAttempt local) {
-        return participationsByKey.containsKey(local.key());
+        return participationsByKey.containsKey(local.getAttemptKey());
     }
 
     boolean isEmpty() {
@@ -56,12 +56,12 @@ final class ParticipationTable {
     /** {@code local} has no participation, and {@code hold} is durable once {@code entry} is. */
     Participation add(LocalAttempt local, LoggedHold hold, PendingEntry entry) {
         Participation participation = new Participation(local, hold, entry, scheduler.getMonotonicMs());
-        participationsByKey.put(local.key(), participation);
+        participationsByKey.put(local.getAttemptKey(), participation);
         return participation;
     }
 
     void remove(LocalAttempt local) {
-        Participation participation = participationsByKey.remove(local.key());
+        Participation participation = participationsByKey.remove(local.getAttemptKey());
         if (participation != null) {
             participation.removed = true;
         }

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
@@ -58,12 +59,9 @@ public final class ReceiptSealer {
     }
 
     /** Returns {@code receipts}, which come from a neighbour, or none of them if they exceed what honest domains send. */
-    public static List<ByteString> limitSize(List<ByteString> receipts) {
-        int byteCount = 0;
-        for (int i = 0; i < receipts.size(); i++) {
-            byteCount += receipts.get(i).size();
-        }
-        return byteCount <= MAX_LIST_BYTES && receipts.size() <= MAX_LIST_COUNT ? receipts : List.of();
+    public static ReceiptList limitSize(List<ByteString> receipts) {
+        ReceiptList list = ReceiptList.copyOf(receipts);
+        return list.getContentBytes() <= MAX_LIST_BYTES && list.size() <= MAX_LIST_COUNT ? list : ReceiptList.EMPTY;
     }
 
     public ByteString sealCommit(ByteString attempt, List<Offer> downstreamOffers, CommitReceipt receipt) {

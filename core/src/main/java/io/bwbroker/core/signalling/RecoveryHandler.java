@@ -2,6 +2,7 @@ package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
@@ -12,7 +13,7 @@ import io.bwbroker.proto.Signal;
  */
 record RecoveryHandler(ParticipationTable participations, LeaderLog log, HoldHandler holds, RefusalRecorder refusals) {
     void onRecover(LocalAttempt local) {
-        Participation participation = participations.find(local.key());
+        Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding() && !participation.revocable) {
             participation.recovering = true;
             holds.forwardHold(participation);
@@ -21,7 +22,10 @@ record RecoveryHandler(ParticipationTable participations, LeaderLog log, HoldHan
         Segment segment = log.findSegment(local);
         if (segment != null && segment.hasHold()) {
             // A COMMIT has arrived, so every hold of the attempt was committed.
-            holds.sendHeld(local, LoggedHold.fromMessage(segment.getHold()), segment.getDownstreamOffersList());
+            holds.sendHeld(
+                    local,
+                    LoggedHold.fromMessage(segment.getHold()),
+                    OfferList.copyOf(segment.getDownstreamOffersList()));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !log.isBacklogFull()) {
             holds.dropAttempt(local);
             refusals.fenceAttempt(local);

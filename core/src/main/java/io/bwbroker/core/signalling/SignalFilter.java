@@ -1,7 +1,7 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.proto.Signal;
+import io.bwbroker.core.model.codec.AttemptSignal;
 
 /** Takes the signals that a domain must not answer from its own state, because that may be incomplete. */
 public interface SignalFilter {
@@ -10,5 +10,5 @@ public interface SignalFilter {
      *
      * @param active whether the participant has the attempt in memory; otherwise its segment is cached, if it needs one
      */
-    boolean interceptSignal(LocalAttempt local, Signal signal, boolean active);
+    boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active);
 }

@@ -2,6 +2,9 @@ package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Refusal;
@@ -42,7 +45,7 @@ final class SignalSender {
     }
 
     void sendUpstream(LocalAttempt local, Signal.Type type) {
-        sendUpstream(local, createSignal(type, local).build());
+        sendUpstream(local, local.createPlainSignal(type, OfferList.EMPTY, ReceiptList.EMPTY));
     }
 
     void sendUpstream(LocalAttempt local, Signal.Type type, Refusal refusal) {
@@ -60,12 +63,21 @@ final class SignalSender {
     }
 
     void sendUpstream(LocalAttempt local, Signal signal) {
+        sendUpstream(local, AttemptSignal.fromMessage(signal));
+    }
+
+    void sendUpstream(LocalAttempt local, AttemptSignal signal) {
         relayedSignals.markAnswered(local);
         if (local.isOrigin()) {
-            scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
+            scheduler.enqueue(() -> origin.onUpstreamSignal(signal.toMessage()));
         } else {
             environment.sendSignal(local.getUpstreamDomain(), signal);
         }
+    }
+
+    /** Sends a {@code HOLD} or {@code COMMIT}. This domain is not the last. */
+    void sendDownstream(LocalAttempt local, AttemptSignal signal) {
+        environment.sendSignal(local.getDownstreamDomain(), signal);
     }
 
     /** Does nothing in the last domain. */

@@ -5,14 +5,14 @@ import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.RefusalScopes;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Disruption;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PlannedLoad;
-import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -27,14 +27,25 @@ public final class SignalValidator {
     private SignalValidator() {}
 
     /** Returns the problem with {@code signal}, or null if {@code sender} may send it to this domain. */
-    static @Nullable String findProblem(String sender, LocalAttempt local, Signal signal) {
-        boolean fromUpstream = switch (signal.getType()) {
+    static @Nullable String findProblem(String sender, LocalAttempt local, AttemptSignal signal) {
+        boolean fromUpstream = switch (signal.type()) {
             case HOLD, COMMIT, ABORT, RELEASE, PROBE, QUOTE, RECOVER, SUPERSEDE -> true;
             default -> false;
         };
         if (!sender.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())) {
             return "the sender is not at that position of the path";
         }
+        String problem = switch (signal.type()) {
+            case HELD, CLEAR -> findOfferProblem(signal.offers(), local.getDownstreamCount());
+            case COMMIT -> findOfferProblem(signal.offers(), local.getDownstreamCount() + 1);
+            case HOLD, PROBE, RECOVER ->
+                local.isCanonical() ? null : "the attempt has unknown, repeated or reordered fields";
+            default -> null;
+        };
+        return problem != null || signal.isPlain() ? problem : findExtensionProblem(local, signal.extension());
+    }
+
+    private static @Nullable String findExtensionProblem(LocalAttempt local, Signal signal) {
         if (signal.hasContext() && !hasValidSize(signal.getContext())) {
             return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes, or its origin_receipt "
                     + ReceiptSealer.MAX_LIST_BYTES;
@@ -50,14 +61,14 @@ public final class SignalValidator {
         }
         int downstreamCount = local.getDownstreamCount();
         return switch (signal.getType()) {
-            case HELD -> findOfferProblem(signal, downstreamCount);
             case CLEAR ->
                 hasValidPriceScopes(signal)
-                        ? findOfferProblem(signal, downstreamCount)
-                        : "price_scopes is out of range";
-            case COMMIT -> findOfferProblem(signal, downstreamCount + 1);
+                                && signal.getOffersList().stream()
+                                        .allMatch(offer -> offer.getReplacementCreditMicros() >= 0
+                                                && offer.getReplacementCreditMicros() <= offer.getPriceMicros())
+                        ? null
+                        : "price_scopes or replacement_credit_micros is out of range";
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
-            case HOLD, PROBE, RECOVER -> local.isCanonical() ? null : "the attempt has unknown or repeated fields";
             case QUEUED, BUSY -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
             case RELEASE -> isValidTime(signal.getReleasedAtS()) ? null : "released_at_s is out of range";
             case RELEASED ->
@@ -113,30 +124,11 @@ public final class SignalValidator {
                 && creditsMicros.stream().allMatch(micros -> micros >= 0 && micros <= Limits.MAX_PRICE_MICROS);
     }
 
-    private static @Nullable String findOfferProblem(Signal signal, int expectedCount) {
-        if (signal.getOffersCount() != expectedCount) {
-            return "offerCount=" + signal.getOffersCount() + " differs from expectedCount=" + expectedCount;
+    private static @Nullable String findOfferProblem(OfferList offers, int expectedCount) {
+        if (offers.size() != expectedCount) {
+            return "offerCount=" + offers.size() + " differs from expectedCount=" + expectedCount;
         }
-        for (int offerIndex = 0; offerIndex < expectedCount; offerIndex++) {
-            Offer offer = signal.getOffers(offerIndex);
-            if (offer.getUsageMicros() < 0
-                    || offer.getCarriedMicros() < 0
-                    || offer.getCarriedMicros() > offer.getUsageMicros()
-                    || offer.getReplacementCreditMicros() < 0
-                    || offer.getReplacementCreditMicros() > offer.getPriceMicros()
-                    || offer.getUsageMicros() > offer.getPriceMicros()
-                    || offer.getPriceMicros() > Limits.MAX_PRICE_MICROS
-                    || offer.getRefundTiersCount() > Limits.MAX_REFUND_TIERS) {
-                return "an offer is out of range";
-            }
-            for (int tierIndex = 0; tierIndex < offer.getRefundTiersCount(); tierIndex++) {
-                RefundTier tier = offer.getRefundTiers(tierIndex);
-                if (tier.getRefundPercent() < 0 || tier.getRefundPercent() > 100) {
-                    return "refund_percent=" + tier.getRefundPercent() + " is out of range";
-                }
-            }
-        }
-        return null;
+        return offers.isInRange() ? null : "an offer or its refund_percent is out of range";
     }
 
     private static @Nullable String findRefusalProblem(LocalAttempt local, Signal signal) {

@@ -3,13 +3,14 @@ package io.bwbroker.core.broker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.broker.warmup.SampleConfigs;
 import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.core.signalling.SignalCodec;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
@@ -43,7 +44,7 @@ public final class SignalPathBenchmark {
 
     private record Frame(String senderId, byte[] payload) {}
 
-    private record Session(Leader receiver, SignalCodec codec, List<Signal> outbox) {}
+    private record Session(Leader receiver, SignalCodec codec, List<PeerSignal> outbox) {}
 
     private final Map<String, Leader> leaders = new LinkedHashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -208,7 +209,7 @@ public final class SignalPathBenchmark {
                 reserve();
             }
             for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
-                for (Signal signal : getSession(frame.senderId).codec.decodeSignals(frame.payload)) {
+                for (PeerSignal signal : getSession(frame.senderId).codec.decodeSignals(frame.payload)) {
                     broker.onSignal(frame.senderId, signal);
                 }
             }
@@ -261,6 +262,11 @@ public final class SignalPathBenchmark {
 
         @Override
         public void sendSignal(String receiverId, Signal signal) {
+            sendSignal(receiverId, new PeerSignal.Message(signal));
+        }
+
+        @Override
+        public void sendSignal(String receiverId, PeerSignal signal) {
             getSession(receiverId).outbox.add(signal);
         }
     }

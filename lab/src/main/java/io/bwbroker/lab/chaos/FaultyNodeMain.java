@@ -1,10 +1,10 @@
 package io.bwbroker.lab.chaos;
 
 import io.bwbroker.core.api.NodeSettings;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.NodeMain;
 import io.bwbroker.node.NodePlatform;
 import io.bwbroker.node.peer.Neighbours;
-import io.bwbroker.proto.Signal;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -34,13 +34,13 @@ public record FaultyNodeMain(
 
     @Override
     public void sendSignal(
-            Neighbours neighbours, ScheduledExecutorService stateThread, String domainId, Signal signal) {
+            Neighbours neighbours, ScheduledExecutorService stateThread, String domainId, PeerSignal signal) {
         for (int copyCount = drawCopyCount(); copyCount > 0; copyCount--) {
             if (signalDelayMs == 0) {
-                neighbours.sendSignal(domainId, signal);
+                neighbours.sendPeerSignal(domainId, signal);
             } else {
                 stateThread.schedule(
-                        () -> neighbours.sendSignal(domainId, signal), signalDelayMs, TimeUnit.MILLISECONDS);
+                        () -> neighbours.sendPeerSignal(domainId, signal), signalDelayMs, TimeUnit.MILLISECONDS);
             }
         }
     }

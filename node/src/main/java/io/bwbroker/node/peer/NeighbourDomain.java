@@ -3,11 +3,11 @@ package io.bwbroker.node.peer;
 import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.network.Transports;
 import io.bwbroker.node.peer.NeighbourConnection.Status;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
-import io.bwbroker.proto.Signal;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -135,7 +135,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
     }
 
     /** Returns whether the signal is the first one since the last {@link #flush}. */
-    boolean queueSignal(Signal signal) {
+    boolean queueSignal(PeerSignal signal) {
         if (session == null) {
             return false;
         }
@@ -191,7 +191,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         if (type != FrameType.SIGNALS) {
             return () -> onFrame(peerConnection, type, payload);
         }
-        List<Signal> signals = peerConnection.getSignalCodec().decodeSignals(payload);
+        List<PeerSignal> signals = peerConnection.getSignalCodec().decodeSignals(payload);
         return () -> {
             acceptSessionFrame(peerConnection, type);
             for (int i = 0; i < signals.size(); i++) {

@@ -4,6 +4,7 @@ import static io.bwbroker.node.peer.NeighbourConnection.NO_TERM;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.node.security.PeerName;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.proto.Signal;
@@ -44,6 +45,11 @@ final class NeighbourSessions implements Neighbours {
 
     @Override
     public void sendSignal(String domainId, Signal signal) {
+        sendPeerSignal(domainId, new PeerSignal.Message(signal));
+    }
+
+    @Override
+    public void sendPeerSignal(String domainId, PeerSignal signal) {
         NeighbourDomain domain = domains.get(domainId);
         if (domain != null && domain.queueSignal(signal)) {
             unflushedDomains.add(domain);

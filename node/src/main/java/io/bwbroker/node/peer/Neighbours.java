@@ -1,6 +1,7 @@
 package io.bwbroker.node.peer;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.proto.Signal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,10 @@ public interface Neighbours {
 
     /** Queues {@code signal} until {@link #flush}, or drops it if there is no session or the session is congested. */
     void sendSignal(String domainId, Signal signal);
+
+    default void sendPeerSignal(String domainId, PeerSignal signal) {
+        sendSignal(domainId, signal.toMessage());
+    }
 
     /** Writes the queued signals, as one frame per neighbour. */
     void flush();

@@ -1,6 +1,6 @@
 package io.bwbroker.node.peer;
 
-import io.bwbroker.core.signalling.SignalCodec;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.node.network.Channels;
 import io.bwbroker.node.network.TlsSocket;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package io.bwbroker.node.peer;
 
-import io.bwbroker.core.signalling.SignalCodec;
-import io.bwbroker.proto.Signal;
+import io.bwbroker.core.api.PeerSignal;
+import io.bwbroker.core.model.codec.SignalCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +13,7 @@ final class SignalWriter {
 
     private final PeerConnection connection;
 
-    private List<Signal> signals = new ArrayList<>();
+    private List<PeerSignal> signals = new ArrayList<>();
     private int batchBytes;
 
     SignalWriter(PeerConnection connection) {
@@ -25,7 +25,7 @@ final class SignalWriter {
     }
 
     /** Drops a signal that exceeds a frame. Only a relayed signal that a neighbour inflated can be that large. */
-    void addSignal(Signal signal) {
+    void addSignal(PeerSignal signal) {
         int signalBytes = SignalCodec.getMaxBytes(signal);
         if (signalBytes > MAX_SIGNAL_BYTES) {
             return;
@@ -39,7 +39,7 @@ final class SignalWriter {
 
     /** Drops the batch if the connection is congested, before the codec has numbered any of it. */
     void flush() {
-        List<Signal> batch = signals;
+        List<PeerSignal> batch = signals;
         signals = new ArrayList<>();
         if (!batch.isEmpty() && !connection.isCongested()) {
             connection.sendFrame(

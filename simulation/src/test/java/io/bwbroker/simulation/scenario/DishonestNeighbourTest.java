@@ -12,7 +12,7 @@ import static io.bwbroker.proto.Signal.Type.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.signalling.SignalCodec;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -229,7 +229,8 @@ class DishonestNeighbourTest {
         Signal held = createHeldWithUnknownFields();
         sendForgedSignal(new SignalCodec()
                 .decodeSignals(SignalBatch.newBuilder().addSignals(held).build().toByteArray())
-                .getFirst());
+                .getFirst()
+                .toMessage());
 
         assertThat(scenario.getModel("d1").findSegment(held.getAttempt()).getDownstreamOffersList())
                 .containsExactly(Offer.getDefaultInstance());

@@ -9,7 +9,7 @@ import com.google.protobuf.Message;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.signalling.SignalCodec;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
@@ -157,7 +157,8 @@ class SignalFuzzTest {
             return new SignalCodec()
                     .decodeSignals(
                             SignalBatch.newBuilder().addSignals(signal).build().toByteArray())
-                    .getFirst();
+                    .getFirst()
+                    .toMessage();
         } catch (IOException e) {
             return Signal.getDefaultInstance();
         }

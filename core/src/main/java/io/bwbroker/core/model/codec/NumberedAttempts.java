@@ -1,31 +1,25 @@
-package io.bwbroker.core.signalling;
+package io.bwbroker.core.model.codec;
 
-import com.google.protobuf.ByteString;
-import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Signal;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The latest attempts that one direction of a session has numbered. Numbers count from 0. */
 final class NumberedAttempts {
     static final class Entry {
         final long number;
-        final ByteString attempt;
+        final AttemptKey attempt;
         /** The only signal that may refer to the number now. */
         Signal.Type nextType = Signal.Type.HELD;
         /** Those of the {@code HELD}. */
-        List<Offer> offers = List.of();
+        OfferList offers = OfferList.EMPTY;
 
-        private Entry(long number, ByteString attempt) {
+        private Entry(long number, AttemptKey attempt) {
             this.number = number;
             this.attempt = attempt;
         }
     }
 
     private final @Nullable Entry[] ring;
-    private final Map<ByteString, Entry> entriesByAttempt = new HashMap<>();
     private long count;
 
     /** An entry lasts until it is removed, or until {@code capacity}, a power of two, later ones are added. */
@@ -38,21 +32,17 @@ final class NumberedAttempts {
         return count;
     }
 
-    void add(ByteString attempt) {
-        Entry evicted = ring[getIndex(count)];
-        if (evicted != null) {
-            remove(evicted);
-        }
-        Entry entry = new Entry(count++, attempt);
-        ring[getIndex(entry.number)] = entry;
-        entriesByAttempt.put(attempt, entry);
+    /** Returns the number of {@code attempt}. */
+    long add(AttemptKey attempt) {
+        ring[getIndex(count)] = new Entry(count, attempt);
+        return count++;
     }
 
-    /** Returns the entry that {@code signal} may refer to. */
+    /** Returns the entry that {@code signal} may refer to. Its number may be that of an earlier session. */
     @Nullable
-    Entry find(Signal signal) {
-        Entry entry = entriesByAttempt.get(signal.getAttempt());
-        return entry != null && entry.nextType == signal.getType() ? entry : null;
+    Entry find(AttemptSignal signal) {
+        Entry entry = find(signal.number(), signal.type());
+        return entry != null && entry.attempt.equals(signal.attempt()) ? entry : null;
     }
 
     /** Returns the entry with {@code number}, if a signal of {@code type} may refer to it. */
@@ -64,7 +54,6 @@ final class NumberedAttempts {
 
     void remove(Entry entry) {
         ring[getIndex(entry.number)] = null;
-        entriesByAttempt.remove(entry.attempt);
     }
 
     private int getIndex(long number) {

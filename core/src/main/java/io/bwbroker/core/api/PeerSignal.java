@@ -1,0 +1,18 @@
+package io.bwbroker.core.api;
+
+import io.bwbroker.proto.Signal;
+
+/** A signal between neighbours. Those of a plain setup are no messages until {@link #toMessage} is called. Immutable. */
+public interface PeerSignal {
+    Signal toMessage();
+
+    /** Returns an upper bound of the signal's size in any encoding. */
+    int getMaxBytes();
+
+    record Message(Signal toMessage) implements PeerSignal {
+        @Override
+        public int getMaxBytes() {
+            return toMessage.getSerializedSize();
+        }
+    }
+}
