@@ -56,12 +56,17 @@
         <executions>
           <execution>
             <id>generate-flat-codecs</id>
-            <phase>generate-sources</phase>
+            <phase>initialize</phase>
             <goals>
               <goal>run</goal>
             </goals>
             <configuration>
               <target>
+                <!-- Neither generator deletes the classes of a message that its schema no longer has. -->
+                <dependset>
+                  <srcfileset dir="src/main" includes="protobuf/* sbe/*"/>
+                  <targetfileset dir="${project.build.directory}" includes="generated-sources/protobuf/** protobuf-maven-plugin/**/*.json" erroronmissingdir="false"/>
+                </dependset>
                 <delete dir="${project.build.directory}/sbe"/>
                 <java classname="uk.co.real_logic.sbe.SbeTool" classpathref="maven.plugin.classpath" fork="true" failonerror="true">
                   <jvmarg line="-XX:TieredStopAtLevel=1 --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED"/>
