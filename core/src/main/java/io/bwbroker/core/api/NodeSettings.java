@@ -1,6 +1,5 @@
 package io.bwbroker.core.api;
 
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.function.Function;
@@ -24,13 +23,6 @@ public record NodeSettings(Properties properties) {
             case "false" -> false;
             default -> throw new IllegalArgumentException(text);
         });
-    }
-
-    public <E extends Enum<E>> E readEnum(String name, E defaultValue) {
-        Class<E> type = defaultValue.getDeclaringClass();
-        String choices = Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
-        return readValue(
-                name, defaultValue, "one of " + choices, text -> Enum.valueOf(type, text.toUpperCase(Locale.ROOT)));
     }
 
     private <T> T readValue(String name, T defaultValue, String expectedForm, Function<String, T> parser) {

@@ -45,7 +45,6 @@ public final class Coordinator implements OriginListener {
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
-    private final BrokerOptions options;
     private final Participant participant;
     private final Relations relations;
     private final RequestResolver resolver;
@@ -87,7 +86,6 @@ public final class Coordinator implements OriginListener {
         this.log = log;
         this.scheduler = scheduler;
         this.environment = environment;
-        this.options = options;
         this.flowControl = new FlowControl(state, scheduler, environment, options);
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         this.participant =
@@ -131,10 +129,6 @@ public final class Coordinator implements OriginListener {
 
     BrokerEnvironment getEnvironment() {
         return environment;
-    }
-
-    BrokerOptions getOptions() {
-        return options;
     }
 
     long getMonotonicMs() {

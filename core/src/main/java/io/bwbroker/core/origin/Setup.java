@@ -1,7 +1,6 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -35,7 +34,6 @@ abstract class Setup extends Negotiation {
     private boolean holdQueued;
 
     private long backoffEndMs;
-    private int contentionCount;
 
     Setup(
             Coordinator coordinator,
@@ -173,16 +171,13 @@ abstract class Setup extends Negotiation {
                 deadline.getAgeMs(nowMs) / AGE_PER_PROBE_INTERVAL, MIN_PROBE_INTERVAL_MS, MAX_BACKOFF_WINDOW_MS);
     }
 
-    /** The window starts at the time that the failed attempt took, which grows with the length of the path. */
+    /** The window is the time that the failed attempt took, which grows with the length of the path. */
     private void backOff(long minimumMs) {
         markReachable();
         cancelTimer();
         abortHold();
-        contentionCount++;
         long nowMs = coordinator.getMonotonicMs();
-        boolean priority = coordinator.getOptions().contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
-        long windowMs =
-                Math.max(MIN_BACKOFF_WINDOW_MS, nowMs - holdStartMs) << (priority ? 0 : Math.min(contentionCount, 8));
+        long windowMs = Math.max(MIN_BACKOFF_WINDOW_MS, nowMs - holdStartMs);
         backoffEndMs = nowMs
                 + minimumMs
                 + coordinator.getEnvironment().getRandom().nextLong(Math.min(windowMs, MAX_BACKOFF_WINDOW_MS));

@@ -58,11 +58,6 @@ record Admitter(
         return new HoldQuota(state, participations, local);
     }
 
-    /** Racing groups need an order under either policy. */
-    boolean usesPriority(LocalAttempt local) {
-        return local.context().hasSiblings() || options.contentionPolicy() == BrokerOptions.ContentionPolicy.PRIORITY;
-    }
-
     PriceScope getPriceScope(LocalAttempt local) {
         return state.getConfig().getAdmission().getPriceScope(local);
     }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The HOLDs that wait for other holds under the priority policy. Every domain orders requests alike, and a request
+ * The HOLDs that wait for other holds. Every domain orders requests alike, and a request
  * waits only for older ones and for holds that need nothing further downstream, so there is no cycle of waiting.
  */
 final class ContentionQueue {

@@ -74,7 +74,7 @@ final class HoldHandler {
             sender.sendUpstream(local, admitter.createContentionSignal(Signal.Type.QUEUED, local));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !tryToDecide(local)) {
             // Rule 5 was applied above: a HOLD for an attempt with a tombstone creates nothing.
-            boolean queued = admitter.usesPriority(local) && queue.add(local, scheduler.getMonotonicMs());
+            boolean queued = queue.add(local, scheduler.getMonotonicMs());
             if (queued) {
                 scheduler.schedule(ContentionQueue.MAX_WAIT_MS, this::scheduleQueueCheck);
             }
@@ -184,9 +184,7 @@ final class HoldHandler {
             sender.sendUpstream(local, admitter.getQuota(local).createOverloadedSignal());
         } else if (admissible.contended()) {
             // A victim may have shared its load with another allocation, so the room is checked again.
-            return admitter.usesPriority(local)
-                    && revokeYoungerHolds(local, admissible.allocation())
-                    && tryToDecide(local);
+            return revokeYoungerHolds(local, admissible.allocation()) && tryToDecide(local);
         } else {
             placeHold(local, admissible);
         }

@@ -70,7 +70,7 @@ public final class Participant implements NeighbourListener {
         participations = new ParticipationTable(scheduler);
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);
         sender = new SignalSender(log, scheduler, environment, origin);
-        RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment, options.earlyCrankback());
+        RefusalRecorder refusals = new RefusalRecorder(log, decisions, sender, environment);
         releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
         holds = new HoldHandler(
                 participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);

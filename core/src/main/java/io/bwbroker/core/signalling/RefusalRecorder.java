@@ -11,12 +11,7 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 
 /** Records this domain's refusal of an attempt, once, and answers with it. */
-record RefusalRecorder(
-        LeaderLog log,
-        DecisionFactory decisions,
-        SignalSender sender,
-        BrokerEnvironment environment,
-        boolean earlyCrankback) {
+record RefusalRecorder(LeaderLog log, DecisionFactory decisions, SignalSender sender, BrokerEnvironment environment) {
     /** Returns true if the attempt has a tombstone. A recorded refusal is then sent again as {@code answerType}. */
     boolean answerIfResolved(LocalAttempt local, Signal.Type answerType) {
         Segment segment = log.findSegment(local);
@@ -31,9 +26,8 @@ record RefusalRecorder(
         DecisionRecord.Builder record = DecisionRecord.newBuilder()
                 .setDecision(decisions.createDecision(local.getReservationId(), local.getAttemptId(), refusal));
         appendTombstone(local, record, refusal, answerType);
-        if (earlyCrankback) {
-            sender.sendUpstream(local, Signal.Type.BLOCKED, refusal);
-        }
+        // The origin can try another route a replication round sooner.
+        sender.sendUpstream(local, Signal.Type.BLOCKED, refusal);
         environment.logEvent("refused", local.getReservationId(), refusal.getDetail());
     }
 

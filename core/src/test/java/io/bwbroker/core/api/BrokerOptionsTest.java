@@ -3,7 +3,6 @@ package io.bwbroker.core.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,20 +15,17 @@ class BrokerOptionsTest {
     void propertiesOverrideTheDefaults() {
         assertThat(BrokerOptions.fromProperties(properties, 384_000_000)).isEqualTo(BrokerOptions.DEFAULT);
 
-        properties.setProperty("bwbroker.contentionPolicy", "backoff");
-        properties.setProperty("bwbroker.earlyCrankback", "false");
         properties.setProperty("bwbroker.shedThreshold", "7");
         properties.setProperty("bwbroker.targetDelayMs", "6");
 
         properties.setProperty("bwbroker.maxLiveReservations", "8");
         properties.setProperty("bwbroker.horizonIntervalMs", "9");
 
-        assertThat(BrokerOptions.fromProperties(properties, 1))
-                .isEqualTo(new BrokerOptions(ContentionPolicy.BACKOFF, false, 7, 6, 8, 9));
+        assertThat(BrokerOptions.fromProperties(properties, 1)).isEqualTo(new BrokerOptions(7, 6, 8, 9));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"bwbroker.contentionPolicy", "bwbroker.earlyCrankback", "bwbroker.shedThreshold"})
+    @ValueSource(strings = {"bwbroker.horizonIntervalMs", "bwbroker.shedThreshold"})
     void invalidValueNamesItsKey(String key) {
         properties.setProperty(key, "yes");
 

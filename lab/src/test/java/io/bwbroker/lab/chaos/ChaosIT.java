@@ -17,7 +17,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenarios run concurrently only if JUnit's parallel execution is enabled, as in {@code .ci/run}. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -37,10 +36,9 @@ class ChaosIT {
         assertPasses(scenario, PRESET, "");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"backoff", "priority"})
-    void refusesNoRequestThatFits(String policy) throws Exception {
-        assertPasses("last-capacity", PRESET, "-Dbwbroker.contentionPolicy=" + policy);
+    @Test
+    void refusesNoRequestThatFits() throws Exception {
+        assertPasses("last-capacity", PRESET, "");
     }
 
     @Test

@@ -2,27 +2,24 @@ package io.bwbroker.simulation.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.simulation.benchmark.Race.Result;
 import io.bwbroker.simulation.benchmark.Race.Shape;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the contention policies in virtual time. It runs only when named: {@code -Dtest=ContentionBenchmark}. */
+/** Measures races for the last capacity in virtual time. It runs only when named: {@code -Dtest=ContentionBenchmark}. */
 class ContentionBenchmark {
     private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 100);
 
     @Test
-    void comparePolicies() {
-        System.out.println("| Shape | Hop ms | Round ms | Policy | Sold | False refusals | Timeouts"
+    void measureRaces() {
+        System.out.println("| Shape | Hop ms | Round ms | Sold | False refusals | Timeouts"
                 + " | Last answer ms: median | p90 | max |");
         for (Shape shape : Shape.values()) {
             for (long hopDelayUs : List.of(500, 10_000)) {
                 for (long replicationRoundUs : List.of(2_000, 12_000)) {
-                    for (ContentionPolicy policy : ContentionPolicy.values()) {
-                        measureRace(new Race(shape, policy, hopDelayUs, replicationRoundUs));
-                    }
+                    measureRace(new Race(shape, hopDelayUs, replicationRoundUs));
                 }
             }
         }
@@ -35,11 +32,10 @@ class ContentionBenchmark {
                 results.stream().mapToDouble(Result::lastAnswerMs).sorted().toArray();
         double soldPercent = results.stream().mapToDouble(Result::soldPercent).sum() / SEED_COUNT;
         System.out.printf(
-                "| %s | %.1f | %d | %s | %.0f%% | %d | %d | %.0f | %.0f | %.0f |%n",
+                "| %s | %.1f | %d | %.0f%% | %d | %d | %.0f | %.0f | %.0f |%n",
                 race.shape(),
                 race.hopDelayUs() / 1000.0,
                 race.replicationRoundUs() / 1000,
-                race.policy(),
                 soldPercent,
                 results.stream().mapToInt(Result::falseRefusalCount).sum(),
                 results.stream().mapToInt(Result::timeoutCount).sum(),

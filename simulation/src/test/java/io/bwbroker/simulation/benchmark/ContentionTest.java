@@ -2,18 +2,15 @@ package io.bwbroker.simulation.benchmark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.simulation.benchmark.Race.Shape;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 class ContentionTest {
-    @ParameterizedTest
-    @EnumSource
-    void refusesNoRacerThatWouldFit(ContentionPolicy policy) {
+    @Test
+    void refusesNoRacerThatWouldFit() {
         for (Shape shape : Shape.values()) {
             for (long hopDelayUs : new long[] {500, 10_000}) {
-                Race race = new Race(shape, policy, hopDelayUs, 12_000);
+                Race race = new Race(shape, hopDelayUs, 12_000);
                 Race.Result result = race.run(0);
                 assertThat(result.falseRefusalCount()).as("%s", race).isZero();
                 assertThat(result.timeoutCount()).as("%s", race).isZero();
@@ -23,13 +20,12 @@ class ContentionTest {
     }
 
     /** A domain takes 2 to 5 ms for a signal, or a replication round 1 s. */
-    @ParameterizedTest
-    @EnumSource
-    void slowDomainsCauseNoTimeout(ContentionPolicy policy) {
-        assertNoTimeout(new Race(Shape.RING, policy, 500, 100_000), 5_000);
-        assertNoTimeout(new Race(Shape.ROUTED_RING, policy, 500, 100_000), 5_000);
-        assertNoTimeout(new Race(Shape.ONE_LINK, policy, 500, 12_000), 2_000);
-        assertNoTimeout(new Race(Shape.RING, policy, 500, 1_000_000), 0);
+    @Test
+    void slowDomainsCauseNoTimeout() {
+        assertNoTimeout(new Race(Shape.RING, 500, 100_000), 5_000);
+        assertNoTimeout(new Race(Shape.ROUTED_RING, 500, 100_000), 5_000);
+        assertNoTimeout(new Race(Shape.ONE_LINK, 500, 12_000), 2_000);
+        assertNoTimeout(new Race(Shape.RING, 500, 1_000_000), 0);
     }
 
     private static void assertNoTimeout(Race race, long processingTimeUs) {

@@ -3,7 +3,6 @@ package io.bwbroker.simulation.benchmark;
 import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Path;
@@ -25,7 +24,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** 400 requests of 2 to 8 Gbps that arrive within 20 ms and race for 20 Gbps on a ring of six domains. */
-record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicationRoundUs) {
+record Race(Shape shape, long hopDelayUs, long replicationRoundUs) {
     enum Shape {
         /** All six links are scarce. Each request names a path of two to four links, in either direction. */
         RING,
@@ -89,7 +88,7 @@ record Race(Shape shape, ContentionPolicy policy, long hopDelayUs, long replicat
             long capacityMbps = i < scarceLinkCount ? CAPACITY_MBPS : 1_000 * CAPACITY_MBPS;
             spec.addLink("l" + i, "d" + i, "d" + (i + 1) % DOMAIN_COUNT, capacityMbps);
         }
-        Federation federation = new Federation(seed, spec, BrokerOptions.DEFAULT.withContentionPolicy(policy), true);
+        Federation federation = new Federation(seed, spec, BrokerOptions.DEFAULT, true);
         CheckedFederation checked = CheckedFederation.start(
                 federation, Conditions.createFaultless(hopDelayUs, replicationRoundUs), AbstractGroup::new, Set.of());
         federation.getNetwork().setProcessingTimeUs(processingTimeUs);

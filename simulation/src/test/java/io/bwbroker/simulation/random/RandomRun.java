@@ -1,7 +1,6 @@
 package io.bwbroker.simulation.random;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
@@ -23,8 +22,6 @@ final class RandomRun {
         Random random = new Random(new SplittableRandom(~seed).nextLong());
         FederationSpec spec = RandomTopology.generate(random);
         BrokerOptions options = new BrokerOptions(
-                random.nextBoolean() ? ContentionPolicy.BACKOFF : ContentionPolicy.PRIORITY,
-                random.nextInt(4) > 0,
                 random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold(),
                 BrokerOptions.DEFAULT.targetDelayMs(),
                 BrokerOptions.DEFAULT.maxLiveReservations(),

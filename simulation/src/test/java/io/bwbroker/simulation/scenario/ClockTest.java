@@ -57,12 +57,7 @@ class ClockTest {
         Scenario scenario = new Scenario(
                 Scenario.createChain(),
                 new BrokerOptions(
-                        defaults.contentionPolicy(),
-                        defaults.earlyCrankback(),
-                        defaults.shedThreshold(),
-                        defaults.targetDelayMs(),
-                        defaults.maxLiveReservations(),
-                        HOUR_MS),
+                        defaults.shedThreshold(), defaults.targetDelayMs(), defaults.maxLiveReservations(), HOUR_MS),
                 Set.of());
         long startS = Scheduler.EPOCH_MS / 1000 + 100 * 3_600;
         ReservationRequest.Builder request =

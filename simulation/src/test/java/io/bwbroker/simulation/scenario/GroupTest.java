@@ -3,7 +3,6 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -18,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class GroupTest {
     private Scenario scenario = Scenario.startChain();
@@ -77,10 +74,9 @@ class GroupTest {
                 .containsOnly(Phase.CONFIRMED);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void racingGroupsFromBothEndsFillTheLinks(ContentionPolicy policy) {
-        scenario = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT.withContentionPolicy(policy), Set.of());
+    @Test
+    void racingGroupsFromBothEndsFillTheLinks() {
+        scenario = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT, Set.of());
         List<ClientCall<GroupStatus>> calls = new ArrayList<>();
         for (int index = 0; index < 40; index++) {
             String originId = index % 2 == 0 ? "d0" : "d2";

@@ -12,7 +12,6 @@ import static io.bwbroker.proto.Signal.Type.RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
@@ -50,10 +49,7 @@ class SafetyRuleTest {
 
     @Test
     void rule1NeverRevokesAnsweredHold() {
-        scenario = new Scenario(
-                Scenario.createChain(),
-                BrokerOptions.DEFAULT.withContentionPolicy(ContentionPolicy.PRIORITY),
-                Set.of());
+        scenario = new Scenario(Scenario.createChain(), BrokerOptions.DEFAULT, Set.of());
         scenario.dropTypes(HOLD);
         scenario.client.reserve(scenario.getLeader("d2"), "older", Scenario.createRequest("d2", "d0", 3_000));
         scenario.runUntilSettled();

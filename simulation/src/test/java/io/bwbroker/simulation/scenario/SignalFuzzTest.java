@@ -7,7 +7,6 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.BrokerOptions.ContentionPolicy;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.Attempt;
@@ -63,8 +62,8 @@ class SignalFuzzTest {
 
     /** Each element of {@code stepSeeds} determines one step, so that jqwik can shrink a failure by removing steps. */
     @Property(tries = 1_500)
-    void survivesAnySignals(@ForAll ContentionPolicy policy, @ForAll @Size(min = 5, max = 150) List<Long> stepSeeds) {
-        Scenario scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT.withContentionPolicy(policy));
+    void survivesAnySignals(@ForAll @Size(min = 5, max = 150) List<Long> stepSeeds) {
+        Scenario scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT);
         List<Signal> templates = new ArrayList<>();
         scenario.dropSignals(
                 envelope -> envelope.to().equals(DishonestNeighbour.ID) && templates.add(envelope.signal()));
