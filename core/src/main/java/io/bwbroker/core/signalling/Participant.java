@@ -218,7 +218,7 @@ public final class Participant implements NeighbourListener {
                 local == null ? "the attempt is malformed" : SignalValidator.findProblem(neighbourId, local, signal);
         if (local == null || problem != null) {
             sender.logRejection(local, signal.type() + " from " + neighbourId + ": " + problem);
-        } else if (participation != null || !needsSegment(signal.type()) || reader.isResident(local.getSegmentKey())) {
+        } else if (participation != null || !needsSegment(signal.type()) || reader.isSegmentResident(local)) {
             filterAndDispatch(local, signal, participation);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;

@@ -5,6 +5,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
@@ -116,16 +118,20 @@ public final class LeaderLog {
     }
 
     public @Nullable Segment findSegment(ByteString attempt) {
-        return findSegment(Table.SEGMENT.createKey(attempt), attempt);
+        ByteString key = Table.SEGMENT.createKey(attempt);
+        DecodedAttempt unchanged = findUnchangedAttempt(key);
+        return unchanged == null ? find(key, Segment.parser()) : segments.findSegment(unchanged);
     }
 
     public @Nullable Segment findSegment(LocalAttempt local) {
-        return findSegment(local.getSegmentKey(), local.key());
+        Segment row = find(local.getSegmentKey(), Segment.parser());
+        return row != null ? row : segments.findSegment(local);
     }
 
-    private @Nullable Segment findSegment(ByteString key, ByteString attempt) {
-        Segment row = find(key, Segment.parser());
-        return row != null ? row : segments.findSegment(attempt);
+    /** Returns whether {@link #findSegment} would answer without reading the disk. */
+    boolean isSegmentResident(LocalAttempt local) {
+        ByteString key = local.getSegmentKey();
+        return isRowResident(key) && (find(key, Segment.parser()) != null || segments.isResident(local));
     }
 
     public @Nullable Reservation findReservation(ByteString reservationKey) {
@@ -189,15 +195,23 @@ public final class LeaderLog {
 
     /** Returns whether {@link #find} or {@link #findSegment} would answer without reading the disk. */
     boolean isResident(ByteString key) {
-        return findInMemory(key) != null
-                || (store.isResident(key) && (!needsLedger(key) || segments.isResident(SegmentKeys.getAttempt(key))));
+        if (!isRowResident(key)) {
+            return false;
+        }
+        DecodedAttempt unchanged = findUnchangedAttempt(key);
+        return unchanged == null || segments.isResident(unchanged);
+    }
+
+    private boolean isRowResident(ByteString key) {
+        return findInMemory(key) != null || store.isResident(key);
     }
 
     /** Reads in the background what {@link #isResident} misses. */
     void prefetch(ByteString key, Runnable onLoaded) {
         Runnable ledgerRead = () -> {
-            if (needsLedger(key)) {
-                segments.prefetch(SegmentKeys.getAttempt(key), this::readWhenResident, onLoaded);
+            DecodedAttempt unchanged = findUnchangedAttempt(key);
+            if (unchanged != null) {
+                segments.prefetch(unchanged, this::readWhenResident, onLoaded);
             } else {
                 onLoaded.run();
             }
@@ -218,9 +232,11 @@ public final class LeaderLog {
         }
     }
 
-    /** Returns whether {@code key}, which is resident, is that of a segment without a row. */
-    private boolean needsLedger(ByteString key) {
-        return Table.SEGMENT.containsKey(key) && find(key, Segment.parser()) == null;
+    /** Returns the attempt in {@code key}, if that is the key of a segment without a row, which the ledger may have. */
+    private @Nullable DecodedAttempt findUnchangedAttempt(ByteString key) {
+        return Table.SEGMENT.containsKey(key) && find(key, Segment.parser()) == null
+                ? DecodedAttempt.decodeUntrusted(new AttemptKey(SegmentKeys.getAttempt(key)), null)
+                : null;
     }
 
     private @Nullable MessageLite findInMemory(ByteString key) {

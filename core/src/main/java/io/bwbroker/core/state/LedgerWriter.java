@@ -16,7 +16,7 @@ import io.bwbroker.proto.StateHeader;
 record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses, EventTable events) {
     void appendHold(LoggedHold hold, Transaction transaction) {
         header.setDecisionCount(checkNextSeq("decision", hold.getSeq(), header.getDecisionCount()));
-        transaction.addLedgerChange(new LedgerChange.Held(hold.getSeq(), hold.getRecord()));
+        transaction.addLedgerChange(new LedgerChange.Held(hold));
     }
 
     void appendDecision(Decision decision, Transaction transaction) {
@@ -31,14 +31,11 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses, EventTab
     void appendCommit(LoggedHold logged, ByteString commitRecord, Transaction transaction) {
         header.setChargeCount(header.getChargeCount() + 1);
         transaction.addLedgerChange(new LedgerChange.Committed(
-                logged.getSeq(),
+                logged,
+                commitRecord,
                 header.getChargeCount(),
                 events.advanceDomainFeed(header, transaction),
-                transaction.getTimeMs(),
-                logged.getAttemptKey(),
-                logged.getLoad().endS(),
-                logged.getRecord(),
-                commitRecord));
+                transaction.getTimeMs()));
         witnesses.addCommit(logged, commitRecord, transaction);
     }
 

@@ -124,8 +124,8 @@ final class LoadTable {
         liveCounts = new LiveCounts();
         pruneCalendars(horizonS);
         History history = ledger.openHistory();
-        history.scanAllocations(horizonS, allocation -> {
-            addLoad(Load.fromAllocation(allocation), 1, 1);
+        history.scanLoads(horizonS, load -> {
+            addLoad(load, 1, 1);
             return true;
         });
         history.listLoggedHolds().forEach(hold -> addLoad(hold.getLoad(), 1, 0));

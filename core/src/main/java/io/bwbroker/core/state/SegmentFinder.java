@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
-import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Projections;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFinder {
     private final KeyValueStore store;
     private final Ledger ledger;
-    private final Map<ByteString, LedgerChange.Committed> pendingCommits = new HashMap<>();
+    private final Map<AttemptKey, LedgerChange.Committed> pendingCommits = new HashMap<>();
 
     /** By serialized attempt. */
     private final RowCache cache = new RowCache();
@@ -37,25 +38,25 @@ final class SegmentFinder {
 
     /** Makes {@code commit} visible until it is durable. */
     void addPendingCommit(LedgerChange.Committed commit) {
-        pendingCommits.put(commit.attempt(), commit);
+        pendingCommits.put(commit.hold().getAttempt().getAttemptKey(), commit);
     }
 
     void removePendingCommit(LedgerChange.Committed commit) {
-        pendingCommits.remove(commit.attempt());
+        pendingCommits.remove(commit.hold().getAttempt().getAttemptKey());
     }
 
     @Nullable
-    Segment findSegment(ByteString attempt) {
+    Segment findSegment(DecodedAttempt attempt) {
         loadSegment(attempt, (_, read) -> read.run());
         return result;
     }
 
     /** Returns whether {@link #findSegment} would answer without reading the disk. */
-    boolean isResident(ByteString attempt) {
+    boolean isResident(DecodedAttempt attempt) {
         return loadSegment(attempt, residentReads);
     }
 
-    void prefetch(ByteString attempt, Ledger.ReadScheduler scheduler, Runnable onLoaded) {
+    void prefetch(DecodedAttempt attempt, Ledger.ReadScheduler scheduler, Runnable onLoaded) {
         ledger.findSegment(attempt, scheduler, segment -> {
             cacheResult(segment);
             onLoaded.run();
@@ -63,15 +64,15 @@ final class SegmentFinder {
     }
 
     /** Sets {@link #result} to the segment of {@code attempt}. Returns false if {@code scheduler} has left out a read. */
-    private boolean loadSegment(ByteString attempt, Ledger.ReadScheduler scheduler) {
-        result = (Segment) cache.findRow(attempt);
+    private boolean loadSegment(DecodedAttempt attempt, Ledger.ReadScheduler scheduler) {
+        result = (Segment) cache.findRow(attempt.key());
         if (result != null) {
             return true;
         }
         lookupFinished = false;
-        LedgerChange.Committed pending = pendingCommits.get(attempt);
+        LedgerChange.Committed pending = pendingCommits.get(attempt.getAttemptKey());
         if (pending != null) {
-            cacheResult(Projections.decodeSegment(pending.holdRecord(), pending.commitRecord()));
+            cacheResult(Projections.decodeSegment(pending.hold().getRecord(), pending.commitRecord()));
         } else {
             ledger.findSegment(attempt, scheduler, resultCacher);
         }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.state;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
 import java.util.function.Consumer;
@@ -10,6 +11,10 @@ import java.util.function.Function;
 public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler scheduler) {
     public boolean isResident(ByteString key) {
         return log.isResident(key);
+    }
+
+    public boolean isSegmentResident(LocalAttempt local) {
+        return log.isSegmentResident(local);
     }
 
     /** Runs {@code task} once {@code key} is cached. */

@@ -70,6 +70,8 @@ class ListingTest extends ThreadingFixture {
                     .setAttempt(Attempt.newBuilder()
                             .setSequence(index)
                             .addDomains("d01")
+                            .setSource("stadium")
+                            .setDestination("studio")
                             .build()
                             .toByteString())
                     .setDecision(Decision.newBuilder().setSeq(index))

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.LoggedCommit;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Page;
-import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
@@ -19,7 +21,6 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
-import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
@@ -125,7 +126,9 @@ class LedgerModelTest {
                 .setSeq(charges.size() + 1L)
                 .setReservationId(hold.getAllocation().getReservationId())
                 .setAmountMicros(hold.getDecision().getSeq())
+                .setPayer("jelvane")
                 .setTimeMs(9)
+                .setBillingTimeS(hold.getDecision().getSeq() / 1000)
                 .build());
         segments.put(hold.getAttempt(), Segment.newBuilder().setHold(hold).build());
         recordEvent(Event.Type.ALLOCATED, hold);
@@ -162,7 +165,7 @@ class LedgerModelTest {
         int action = random.nextInt(20);
         if (action < 9 || holds.isEmpty()) {
             holds.add(createHold());
-            ledger.applyChange(new LedgerChange.Held(decisions.size(), Projections.encodeHold(holds.getLast())));
+            ledger.applyChange(new LedgerChange.Held(LoggedHold.fromMessage(holds.getLast())));
             return;
         }
         List<Hold> source = action < 17 ? holds : liveHolds;
@@ -171,18 +174,13 @@ class LedgerModelTest {
         long endS = hold.getAllocation().getEndS();
         if (action < 16) {
             recordCommit(hold);
-            ByteString commitRecord = RecordCodec.encodeRecord(LogRecord.newBuilder()
-                    .setCommit(CommitRecord.newBuilder().setHoldSeq(seq).setTimeMs(9))
-                    .build());
+            ByteString commitRecord = LoggedCommit.fromMessage(CommitRecord.newBuilder()
+                            .setHoldSeq(seq)
+                            .setTimeMs(9)
+                            .build())
+                    .getRecord();
             ledger.applyChange(new LedgerChange.Committed(
-                    seq,
-                    charges.size(),
-                    eventSeq,
-                    5,
-                    hold.getAttempt(),
-                    endS,
-                    Projections.encodeHold(hold),
-                    commitRecord));
+                    LoggedHold.fromMessage(hold), commitRecord, charges.size(), eventSeq, 5));
         } else if (action == 16) {
             ledger.applyChange(new LedgerChange.Aborted(seq));
         } else {
@@ -205,6 +203,8 @@ class LedgerModelTest {
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             History history = new History(snapshot);
             assertThat(history.listHolds()).isEqualTo(holds);
+            assertThat(history.findSegment(ByteString.copyFromUtf8("malformed")))
+                    .isNull();
             checkSequences(history, 0);
             checkSequences(history, random.nextInt(charges.size()));
             checkLiveHolds(history, 0);
@@ -253,9 +253,10 @@ class LedgerModelTest {
         List<ByteString> attempts = new ArrayList<>(segments.keySet());
         attempts.removeIf(attempt -> store.get(Table.SEGMENT.createKey(attempt), Segment.parser()) != null);
         attempts.addAll(Lists.transform(holds, Hold::getAttempt));
-        attempts.add(ByteString.copyFromUtf8("malformed"));
+
         List<Segment> actual = new ArrayList<>();
-        attempts.forEach(attempt -> ledger.findSegment(attempt, (_, read) -> read.run(), actual::add));
+        attempts.forEach(attempt -> ledger.findSegment(
+                DecodedAttempt.decodeTrusted(new AttemptKey(attempt), 0), (_, read) -> read.run(), actual::add));
         assertThat(actual).isEqualTo(Lists.transform(attempts, segments::get));
     }
 

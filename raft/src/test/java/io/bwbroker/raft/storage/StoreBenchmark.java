@@ -3,6 +3,8 @@ package io.bwbroker.raft.storage;
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
@@ -44,7 +46,7 @@ public final class StoreBenchmark {
             }
             lookUpNewKeys(store);
         }
-        reportPhase("close");
+        reportPhase("close, " + countFileBytes(directory) / requestCount + " bytes a setup");
         try (RocksStore store = RocksStore.open(directory, stateThread)) {
             reportPhase("open");
             int liveCount = new DomainState(TransitLog.DOMAIN_ID, store, _ -> {})
@@ -52,8 +54,33 @@ public final class StoreBenchmark {
                     .getTotalCount();
             Preconditions.checkState(liveCount == requestCount, "liveCount=%s", liveCount);
             reportPhase("load the state");
+            for (int round = 0; round < 2; round++) {
+                readHistory(store);
+            }
             lookUpNewKeys(store);
             copyStore(store);
+        }
+    }
+
+    private static long countFileBytes(Path directory) throws IOException {
+        return TestDirectory.listFiles(directory, ".sst").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    private void readHistory(RocksStore store) throws IOException {
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            History history = new History(snapshot);
+            List<String> sampledIds = new ArrayList<>();
+            history.scanCharges(0, charge -> charge.getSeq() % 8000 != 0 || sampledIds.add(charge.getReservationId()));
+            reportPhase("scan the charges");
+            history.scanDecisions(0, _ -> true);
+            reportPhase("scan the decisions");
+            history.scanAllocations(0, _ -> true);
+            reportPhase("scan the allocations");
+            sampledIds.forEach(
+                    id -> Preconditions.checkState(history.findLiveHolds(id, 0).size() == 1));
+            reportPhase("find " + sampledIds.size() + " reservations by ID");
         }
     }
 
@@ -64,12 +91,12 @@ public final class StoreBenchmark {
         long allocatedBytes = 0;
         long backgroundNanos = -readBackgroundNanos();
         for (int count = 0; count < setupCount; count += REQUESTS_PER_ENTRY) {
-            List<ByteString> attempts = new ArrayList<>();
+            List<DecodedAttempt> attempts = new ArrayList<>();
             byte[] entry = log.createEntry(REQUESTS_PER_ENTRY, attempts);
             lookupNanos -= THREADS.getCurrentThreadCpuTime();
-            for (ByteString attempt : attempts) {
-                store.isResident(Table.SEGMENT.createKey(attempt));
-                Preconditions.checkState(store.get(Table.SEGMENT.createKey(attempt), Segment.parser()) == null);
+            for (DecodedAttempt attempt : attempts) {
+                store.isResident(Table.SEGMENT.createKey(attempt.key()));
+                Preconditions.checkState(store.get(Table.SEGMENT.createKey(attempt.key()), Segment.parser()) == null);
             }
             long startNanos = THREADS.getCurrentThreadCpuTime();
             allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();

@@ -2,12 +2,16 @@ package io.bwbroker.raft.storage;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.broker.warmup.SampleConfigs;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.Load;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.BootstrapRecord;
-import io.bwbroker.proto.CommitRecord;
-import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Hold;
@@ -41,29 +45,28 @@ final class TransitLog {
     }
 
     /** Adds the attempts of the new holds to {@code attempts}. */
-    byte[] createEntry(int setupCount, List<ByteString> attempts) {
+    byte[] createEntry(int setupCount, List<DecodedAttempt> attempts) {
         LogEntry.Builder entry = LogEntry.newBuilder()
                 .setFormatVersion(DomainState.FORMAT_VERSION)
                 .setTimeMs(START_S * 1000 + holdCount / 3);
         while (commitCount < holdCount) {
-            entry.addRecords(LogRecord.newBuilder()
-                    .setCommit(CommitRecord.newBuilder()
-                            .setHoldSeq(++commitCount)
-                            .setTimeMs(START_S * 1000 + commitCount / 3)
-                            .addAllDownstreamOffers(List.of(createOffer(), createOffer()))
-                            .addAllReceipts(List.of(createReceipt(130), createReceipt(45), createReceipt(45))))
-                    .build()
-                    .toByteString());
+            entry.addRecords(RecordCodec.encodeCommit(
+                            ++commitCount,
+                            START_S * 1000 + commitCount / 3,
+                            OfferList.copyOf(List.of(createOffer(), createOffer())),
+                            ReceiptList.copyOf(List.of(createReceipt(130), createReceipt(45), createReceipt(45))),
+                            LogRecord.getDefaultInstance())
+                    .getRecord());
         }
         for (int index = 0; index < setupCount; index++) {
-            Hold hold = createHold();
+            LoggedHold hold = createHold();
             attempts.add(hold.getAttempt());
-            entry.addRecords(LogRecord.newBuilder().setHold(hold).build().toByteString());
+            entry.addRecords(hold.getRecord());
         }
         return entry.build().toByteArray();
     }
 
-    private Hold createHold() {
+    private LoggedHold createHold() {
         int originIndex = Math.min(random.nextInt(ORIGIN_COUNT), random.nextInt(ORIGIN_COUNT));
         String origin = "d" + (10 + originIndex);
         String upstream = String.valueOf(NEIGHBOUR_IDS.charAt(originIndex % 4));
@@ -73,7 +76,7 @@ final class TransitLog {
                 .setTerm(1)
                 .setSequence(++sequencesByOrigin[originIndex])
                 .addAllDomains(List.of(origin, upstream, DOMAIN_ID, downstream, "d42"))
-                .addAllLinks(List.of("l001", "l117", "l342", "l" + random.nextInt(400)))
+                .addAllLinks(List.of("l001", "l117", "a." + downstream, "l" + random.nextInt(400)))
                 .setCustomer("jelvane")
                 .setRequestId(Long.toHexString(random.nextLong()))
                 .setSource("stadium-" + random.nextInt(400))
@@ -83,32 +86,14 @@ final class TransitLog {
                 .setEndS(startS + 3600 + random.nextInt(7200))
                 .setArrivalMs(startS * 1000)
                 .build();
-        String reservationId = origin + "/jelvane/" + attempt.getRequestId();
-        return Hold.newBuilder()
-                .setAttempt(attempt.toByteString())
-                .setDecision(Decision.newBuilder()
-                        .setSeq(holdCount)
-                        .setReservationId(reservationId)
-                        .setAttempt(origin + "/1/" + attempt.getSequence())
-                        .setAdmitted(true)
-                        .setTimeMs(attempt.getArrivalMs()))
-                .setAllocation(Allocation.newBuilder()
-                        .setReservationId(reservationId)
-                        .addLinks("a." + downstream)
-                        .setMbps(attempt.getMbps())
-                        .setStartS(startS)
-                        .setEndS(attempt.getEndS())
-                        .setUpstreamDomain(upstream)
-                        .setIngress("l117")
-                        .setEgress("l342")
-                        .setAttemptTerm(1)
-                        .setAttemptSequence(attempt.getSequence()))
-                .setOffer(createOffer())
-                .setUpstreamDomain(upstream)
-                .setDownstreamDomain(downstream)
-                .setPayer(upstream)
-                .setBillingTimeS(startS)
-                .build();
+        DecodedAttempt local = DecodedAttempt.decodeTrusted(new AttemptKey(attempt.toByteString()), 2);
+        return RecordCodec.encodeHold(
+                local,
+                holdCount,
+                attempt.getArrivalMs(),
+                Load.create(local, false, true),
+                OfferList.copyOf(List.of(createOffer())),
+                Hold.getDefaultInstance());
     }
 
     private Offer createOffer() {

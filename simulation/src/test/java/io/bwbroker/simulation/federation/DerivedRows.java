@@ -19,8 +19,10 @@ record DerivedRows(History history) {
         return switch (change) {
             case LedgerChange.Held held ->
                 List.of(
-                        new Write(Table.HOLD.createKey(held.seq()), Projections.decodeHold(held.holdRecord())),
-                        readDecision(held.seq()));
+                        new Write(
+                                Table.HOLD.createKey(held.hold().getSeq()),
+                                held.hold().toHold()),
+                        readDecision(held.hold().getSeq()));
             case LedgerChange.Decided decided -> List.of(readDecision(decided.seq()));
             case LedgerChange.Aborted aborted -> List.of(new Write(Table.HOLD.createKey(aborted.holdSeq()), null));
             case LedgerChange.Committed commit -> listCommitWrites(commit);
@@ -32,20 +34,21 @@ record DerivedRows(History history) {
 
     private List<Write> listCommitWrites(LedgerChange.Committed commit) {
         // A later record of the same entry may have changed the rest of the segment.
-        Segment segment = Projections.decodeSegment(commit.holdRecord(), commit.commitRecord());
+        Segment segment = Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord());
         verify(
-                history.findSegment(commit.attempt()).getHold().equals(segment.getHold()),
+                history.findSegment(commit.hold().getAttemptKey()).getHold().equals(segment.getHold()),
                 "the ledger has lost %s",
                 segment);
         List<Write> writes = new ArrayList<>();
-        writes.add(new Write(Table.HOLD.createKey(commit.holdSeq()), null));
+        writes.add(new Write(Table.HOLD.createKey(commit.hold().getSeq()), null));
         writes.add(new Write(
-                StoreKeys.createAllocationKey(commit.endS(), commit.holdSeq()),
+                StoreKeys.createAllocationKey(
+                        commit.hold().getLoad().endS(), commit.hold().getSeq()),
                 segment.getHold().getAllocation()));
         history.scanCharges(
                 commit.chargeSeq() - 1,
                 charge -> !writes.add(new Write(Table.CHARGE.createKey(charge.getSeq()), charge)));
-        writes.add(new Write(Table.SEGMENT.createKey(commit.attempt()), segment));
+        writes.add(new Write(Table.SEGMENT.createKey(commit.hold().getAttemptKey()), segment));
         if (commit.eventSeq() != 0) {
             writes.add(readEvent("", commit.eventSeq()));
         }

@@ -8,8 +8,10 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
+import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.Segment;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,6 +72,13 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
 
     @Override
     public void onLedgerChange(LedgerChange change) {
+        // The ledger has just written the segment as a row if its origin has repeated a sequence number.
+        if (change instanceof LedgerChange.Committed commit
+                && !entryWrites.isEmpty()
+                && entryWrites.getLast().value() instanceof Segment segment
+                && segment.equals(Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord()))) {
+            entryEffects.removeLast();
+        }
         entryEffects.add(() -> new DerivedRows(new History(delegate)).listWrites(change));
     }
 

@@ -45,8 +45,8 @@ public class DecodedAttempt {
         message = other.message;
     }
 
-    /** Returns null unless {@code key} is a well-formed attempt whose path contains {@code domainId}. */
-    public static @Nullable DecodedAttempt decodeUntrusted(AttemptKey key, String domainId) {
+    /** Returns null unless {@code key} is a well-formed attempt whose path contains {@code domainId}. Null stands for its origin. */
+    public static @Nullable DecodedAttempt decodeUntrusted(AttemptKey key, @Nullable String domainId) {
         if (key.bytes.length > MAX_ATTEMPT_BYTES) {
             return null;
         }
@@ -55,7 +55,10 @@ public class DecodedAttempt {
         if (!canonical) {
             fields = new AttemptReader(normalizeEncoding(key));
         }
-        int index = fields.isRegular() && fields.isWellFormed() ? fields.findDomainIndex(domainId) : -1;
+        if (!fields.isRegular() || !fields.isWellFormed()) {
+            return null;
+        }
+        int index = domainId == null ? 0 : fields.findDomainIndex(domainId);
         return index < 0 ? null : new DecodedAttempt(key, fields, index, canonical);
     }
 

@@ -65,18 +65,23 @@ public final class LoggedHold implements LoggedRecord {
             DecodedAttempt attempt, long seq, long timeMs, Allocation allocation, Offer offer) {
         return Hold.newBuilder()
                 .setAttempt(attempt.key())
-                .setDecision(Decision.newBuilder()
-                        .setSeq(seq)
-                        .setReservationId(allocation.getReservationId())
-                        .setAttempt(attempt.getAttemptId())
-                        .setAdmitted(true)
-                        .setTimeMs(timeMs))
+                .setDecision(createDecision(attempt, seq, timeMs, allocation.getReservationId()))
                 .setAllocation(allocation)
                 .setOffer(offer)
                 .setUpstreamDomain(attempt.getUpstreamDomain())
                 .setDownstreamDomain(attempt.getDownstreamDomain())
                 .setPayer(attempt.getPayer())
                 .setBillingTimeS(attempt.getArrivalMs() / 1000);
+    }
+
+    private static Decision createDecision(DecodedAttempt attempt, long seq, long timeMs, String reservationId) {
+        return Decision.newBuilder()
+                .setSeq(seq)
+                .setReservationId(reservationId)
+                .setAttempt(attempt.getAttemptId())
+                .setAdmitted(true)
+                .setTimeMs(timeMs)
+                .build();
     }
 
     @Override
@@ -124,17 +129,20 @@ public final class LoggedHold implements LoggedRecord {
     }
 
     public Allocation toAllocation() {
-        return toHold().getAllocation();
+        return message != null
+                ? message.getAllocation()
+                : attempt.createAllocation().addAllLinks(load.links()).build();
+    }
+
+    public Decision toDecision() {
+        return message != null
+                ? message.getDecision()
+                : createDecision(attempt, seq, timeMs, attempt.getReservationId());
     }
 
     public Hold toHold() {
         if (message == null) {
-            message = createMessage(
-                            attempt,
-                            seq,
-                            timeMs,
-                            attempt.createAllocation().addAllLinks(load.links()).build(),
-                            offer.getFirst())
+            message = createMessage(attempt, seq, timeMs, toAllocation(), offer.getFirst())
                     .mergeFrom(extension)
                     .build();
         }

@@ -46,7 +46,7 @@ public final class RecordCodec {
                 case HoldRecordDecoder.TEMPLATE_ID ->
                     decodeHold(new HoldRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
                 case CommitRecordDecoder.TEMPLATE_ID ->
-                    decodeCommit(new CommitRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
+                    decodeCommit(new CommitRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record, true);
                 case CompletionRecordDecoder.TEMPLATE_ID ->
                     decodeCompletion(new CompletionRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
                 default ->
@@ -63,6 +63,15 @@ public final class RecordCodec {
         return logged instanceof LoggedHold hold
                 ? hold
                 : LoggedHold.fromMessage(logged.toLogRecord().getHold());
+    }
+
+    /** Returns the commit of a flat commit record, without its extension. */
+    public static LoggedCommit decodeCommitRecord(ByteString record) {
+        return decodeCommit(
+                new CommitRecordDecoder()
+                        .wrapAndApplyHeader(new FlatBuffer(record.toByteArray()), 0, new MessageHeaderDecoder()),
+                record,
+                false);
     }
 
     public static ByteString encodeRecord(LogRecord record) {
@@ -159,7 +168,7 @@ public final class RecordCodec {
                         : parseExtension(Hold.parser(), record, decoder.skipExtension(), decoder.limit()));
     }
 
-    private static LoggedCommit decodeCommit(CommitRecordDecoder decoder, ByteString record) {
+    private static LoggedCommit decodeCommit(CommitRecordDecoder decoder, ByteString record, boolean withExtension) {
         byte[] offers = new byte[decoder.offersLength()];
         decoder.getOffers(offers, 0, offers.length);
         byte[] receipts = new byte[Objects.checkIndex(decoder.receiptsLength(), record.size())];
@@ -170,7 +179,7 @@ public final class RecordCodec {
                 decoder.timeMs(),
                 OfferList.wrapBytes(offers),
                 ReceiptList.wrapBytes(receipts),
-                decoder.extensionLength() == 0
+                !withExtension || decoder.extensionLength() == 0
                         ? LogRecord.getDefaultInstance()
                         : parseExtension(LogRecord.parser(), record, decoder.skipExtension(), decoder.limit()));
     }

@@ -120,14 +120,6 @@ public final class Billing {
                         .orElse(0);
     }
 
-    public static LedgerEntry createCharge(long seq, Hold hold, List<Offer> downstreamOffers, long timeMs) {
-        return createEntry(seq, hold, timeMs)
-                .setAmountMicros(hold.getOffer().getPriceMicros())
-                .setDownstreamMicros(sumPrices(downstreamOffers))
-                .setBillingTimeS(hold.getBillingTimeS())
-                .build();
-    }
-
     /** Returns when each domain has released, from this one on. {@code segment} has its release time set. */
     public static List<Long> listReleaseTimesS(Segment segment) {
         List<Long> timesS = new ArrayList<>(List.of(segment.getReleasedAtS()));

@@ -3,6 +3,10 @@ package io.bwbroker.core.model.ledger;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -52,8 +56,11 @@ final class CommitReader {
         if (changed != null) {
             return changed;
         }
-        AttemptId id = AttemptId.parse(attempt);
-        long[] row = Index.ATTEMPTS.findRow(view.get(id.createBucketKey(), IndexBucket.parser()), id.sequence());
+        DecodedAttempt decoded = DecodedAttempt.decodeUntrusted(new AttemptKey(attempt), null);
+        long[] row = decoded == null
+                ? null
+                : Index.ATTEMPTS.findRow(
+                        view.get(Index.createAttemptKey(decoded), IndexBucket.parser()), decoded.getSequence());
         Segment segment = row == null ? null : readSegment(row);
         return segment != null && segment.getHold().getAttempt().equals(attempt) ? segment : null;
     }
@@ -79,26 +86,21 @@ final class CommitReader {
         });
     }
 
-    /** Passes the holds of older format versions to {@code legacyVisitor}, and the records of the others to {@code visitor}. */
     @Nullable
-    ByteString scanLiveHolds(
-            ByteString cursor, long endsAfterS, Predicate<Hold> legacyVisitor, Predicate<ByteString> visitor) {
+    ByteString scanLiveHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
         if (!isChargeCursor(cursor) && !scanLegacyAllocations(endsAfterS, _ -> false)) {
             scanSegmentRows(
                     cursor,
                     segment -> !hasLegacyAllocation(segment.getHold(), endsAfterS)
-                            || legacyVisitor.test(segment.getHold()));
+                            || visitor.test(LoggedHold.fromMessage(segment.getHold())));
         }
         return scanLedgerHolds(cursor, endsAfterS, visitor);
     }
 
     /** As {@link #scanLiveHolds}, without the allocations of older format versions. */
     @Nullable
-    ByteString scanLedgerHolds(ByteString cursor, long endsAfterS, Predicate<ByteString> visitor) {
-        return scanCharges(
-                cursor,
-                endsAfterS,
-                row -> !isLive(row, endsAfterS) || visitor.test(blocks.readFrame(row[Index.POSITION])));
+    ByteString scanLedgerHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
+        return scanCharges(cursor, endsAfterS, row -> !isLive(row, endsAfterS) || visitor.test(readHold(row)));
     }
 
     /** Returns whether {@code visitor} never returned false. */
@@ -118,7 +120,7 @@ final class CommitReader {
             }
             return true;
         });
-        int hash = AttemptId.hashReservationId(reservationId);
+        int hash = Index.hashReservation(reservationId.split("/", 3));
         scanSummaries(0, summary -> {
             if (summary.getMaxEndS() > endsAfterS) {
                 addLedgerHolds(summary, hash, endsAfterS, candidates);
@@ -136,7 +138,7 @@ final class CommitReader {
             if (hashes.getInt() == hash) {
                 long[] row = Objects.requireNonNull(Index.CHARGES.findRow(readBucket(summary), seq));
                 if (isLive(row, endsAfterS)) {
-                    holds.add(Projections.decodeHold(blocks.readFrame(row[Index.POSITION])));
+                    holds.add(readHold(row).toHold());
                 }
             }
         }
@@ -233,6 +235,10 @@ final class CommitReader {
         return Objects.requireNonNull(
                 view.get(Index.CHARGES.createKey(ByteString.EMPTY, 0, summary.getFirstSeq()), IndexBucket.parser()),
                 "a summary of charges has no bucket");
+    }
+
+    private LoggedHold readHold(long[] row) {
+        return RecordCodec.decodeHoldRecord(blocks.readFrame(row[Index.POSITION]));
     }
 
     private Segment readSegment(long[] row) {

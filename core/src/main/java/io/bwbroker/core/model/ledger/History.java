@@ -3,6 +3,7 @@ package io.bwbroker.core.model.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueView;
@@ -65,10 +66,22 @@ public record History(KeyValueView view) {
 
     /** Visits the allocations that are not released and end after {@code timeS}. */
     public void scanAllocations(long timeS, Predicate<Allocation> visitor) {
-        boolean[] resumed = {new CommitReader(view).scanLegacyAllocations(timeS, visitor)};
+        scanAllocations(timeS, visitor, hold -> visitor.test(hold.toAllocation()));
+    }
+
+    /** As {@link #scanAllocations(long, Predicate)}, for only what each occupies. */
+    public void scanLoads(long timeS, Predicate<Load> visitor) {
+        scanAllocations(
+                timeS,
+                allocation -> visitor.test(Load.fromAllocation(allocation)),
+                hold -> visitor.test(hold.getLoad()));
+    }
+
+    private void scanAllocations(long timeS, Predicate<Allocation> legacyVisitor, Predicate<LoggedHold> visitor) {
+        boolean[] resumed = {new CommitReader(view).scanLegacyAllocations(timeS, legacyVisitor)};
         for (ByteString cursor = ByteString.EMPTY; cursor != null && resumed[0]; ) {
-            cursor = new CommitReader(view).scanLedgerHolds(cursor, timeS, record -> {
-                resumed[0] = visitor.test(Projections.decodeAllocation(record));
+            cursor = new CommitReader(view).scanLedgerHolds(cursor, timeS, hold -> {
+                resumed[0] = visitor.test(hold);
                 return resumed[0];
             });
         }
@@ -76,12 +89,7 @@ public record History(KeyValueView view) {
 
     /** As {@link #scanAllocations(long, Predicate)}, for one {@link Page}. Returns the next cursor. */
     public @Nullable ByteString scanAllocations(ByteString cursor, long timeS, Predicate<Allocation> visitor) {
-        return new CommitReader(view)
-                .scanLiveHolds(
-                        cursor,
-                        timeS,
-                        hold -> visitor.test(hold.getAllocation()),
-                        record -> visitor.test(Projections.decodeAllocation(record)));
+        return new CommitReader(view).scanLiveHolds(cursor, timeS, hold -> visitor.test(hold.toAllocation()));
     }
 
     /** Returns the next holds of committed, unreleased allocations that end after {@code endsAfterS} and pass {@code filter}. */
@@ -89,10 +97,7 @@ public record History(KeyValueView view) {
         List<Hold> holds = new ArrayList<>();
         Predicate<Hold> visitor = hold -> !filter.test(hold) || (holds.add(hold) && holds.size() < maxCount);
         return new Page<>(
-                holds,
-                new CommitReader(view)
-                        .scanLiveHolds(
-                                cursor, endsAfterS, visitor, record -> visitor.test(Projections.decodeHold(record))));
+                holds, new CommitReader(view).scanLiveHolds(cursor, endsAfterS, hold -> visitor.test(hold.toHold())));
     }
 
     /** Returns the holds of the committed, unreleased allocations of {@code reservationId} that end after {@code endsAfterS}. */
@@ -123,7 +128,8 @@ public record History(KeyValueView view) {
 
     public List<LoggedHold> listLoggedHolds() {
         List<ByteString> records = new ArrayList<>();
-        listRows(Table.HOLD, Hold.parser()).forEach(hold -> records.add(Projections.encodeHold(hold)));
+        listRows(Table.HOLD, Hold.parser())
+                .forEach(hold -> records.add(LoggedHold.fromMessage(hold).getRecord()));
         LedgerCheckpoint checkpoint = view.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
         if (checkpoint != null) {
             BlockReader blocks = new BlockReader(view);

@@ -3,11 +3,13 @@ package io.bwbroker.core.model.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.IndexBucket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,16 @@ enum Index {
         name.copyTo(key);
         return UnsafeByteOperations.unsafeWrap(
                 key.put((byte) 0).putInt(term).putLong(getBucketStart(seq)).array());
+    }
+
+    static ByteString createAttemptKey(DecodedAttempt attempt) {
+        return ATTEMPTS.createKey(
+                ByteString.copyFromUtf8(attempt.getOrigin()), attempt.getTerm(), attempt.getSequence());
+    }
+
+    /** Hashes the origin, customer and request ID of a reservation. The result is stored, which is safe because Java specifies it. */
+    static int hashReservation(String... parts) {
+        return Arrays.hashCode(parts);
     }
 
     /** Visits the rows from {@code fromSeq} on, as {@link #scanBucket} does. */

@@ -2,6 +2,9 @@ package io.bwbroker.core.model.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -57,7 +60,7 @@ public final class Ledger {
             BlockReader reader = new BlockReader(store);
             for (long position : checkpoint.getHoldPositionsList()) {
                 holdPositionsBySeq.put(
-                        Projections.decodeDecision(reader.readFrame(position)).getSeq(), position);
+                        RecordCodec.decodeHoldRecord(reader.readFrame(position)).getSeq(), position);
             }
         }
         ChargeSummary lastSummary = store.get(createSummaryKey(header.getChargeCount() + 1), ChargeSummary.parser());
@@ -75,9 +78,9 @@ public final class Ledger {
         }
         switch (change) {
             case LedgerChange.Held held -> {
-                long position = blocks.appendFrame(held.holdRecord());
-                holdPositionsBySeq.put(held.seq(), position);
-                addRow(Index.DECISIONS, ByteString.EMPTY, held.seq(), position);
+                long position = blocks.appendFrame(held.hold().getRecord());
+                holdPositionsBySeq.put(held.hold().getSeq(), position);
+                addRow(Index.DECISIONS, ByteString.EMPTY, held.hold().getSeq(), position);
             }
             case LedgerChange.Committed commit -> appendCommit(commit);
             case LedgerChange.Published event ->
@@ -119,11 +122,10 @@ public final class Ledger {
      * Passes the segment that the commit of {@code attempt} left to {@code onResult}, or null if the index has none. A row of
      * {@link Table#SEGMENT} takes precedence. A new attempt needs no read, because its origin's latest bucket is cached.
      */
-    public void findSegment(ByteString attempt, ReadScheduler scheduler, Consumer<@Nullable Segment> onResult) {
-        AttemptId id = AttemptId.parse(attempt);
-        ByteString key = id.createBucketKey();
+    public void findSegment(DecodedAttempt attempt, ReadScheduler scheduler, Consumer<@Nullable Segment> onResult) {
+        ByteString key = Index.createAttemptKey(attempt);
         Runnable lookup = () -> {
-            long[] row = buckets.getBucket(Index.ATTEMPTS, key).findRow(id.sequence());
+            long[] row = buckets.getBucket(Index.ATTEMPTS, key).findRow(attempt.getSequence());
             if (row == null) {
                 onResult.accept(null);
                 return;
@@ -133,7 +135,7 @@ public final class Ledger {
                     scheduler,
                     hold -> readFrame(row[Index.COMMIT_POSITION], scheduler, commit -> {
                         Segment segment = Projections.decodeSegment(hold, commit);
-                        onResult.accept(segment.getHold().getAttempt().equals(attempt) ? segment : null);
+                        onResult.accept(segment.getHold().getAttempt().equals(attempt.key()) ? segment : null);
                     }));
         };
         if (buckets.containsBucket(key)) {
@@ -159,8 +161,10 @@ public final class Ledger {
     }
 
     private void appendCommit(LedgerChange.Committed commit) {
-        Long heldPosition = holdPositionsBySeq.remove(commit.holdSeq());
-        long holdPosition = heldPosition != null ? heldPosition : blocks.appendFrame(commit.holdRecord());
+        Long heldPosition = holdPositionsBySeq.remove(commit.hold().getSeq());
+        long holdPosition = heldPosition != null
+                ? heldPosition
+                : blocks.appendFrame(commit.hold().getRecord());
         long commitPosition = blocks.appendFrame(commit.commitRecord());
         addRow(
                 Index.CHARGES,
@@ -168,8 +172,8 @@ public final class Ledger {
                 commit.chargeSeq(),
                 holdPosition,
                 commitPosition,
-                commit.holdSeq(),
-                commit.endS());
+                commit.hold().getSeq(),
+                commit.hold().getLoad().endS());
         if (commit.eventSeq() != 0) {
             addRow(
                     Index.EVENTS,
@@ -179,17 +183,17 @@ public final class Ledger {
                     Event.Type.ALLOCATED_VALUE,
                     commit.timeMs());
         }
-        AttemptId id = AttemptId.parse(commit.attempt());
-        BucketCache.Bucket bucket = buckets.getBucket(Index.ATTEMPTS, id.createBucketKey());
+        DecodedAttempt attempt = commit.hold().getAttempt();
+        BucketCache.Bucket bucket = buckets.getBucket(Index.ATTEMPTS, Index.createAttemptKey(attempt));
         // An origin that was rolled back, or is dishonest, may repeat a sequence number.
-        if (commit.holdSeq() < firstDecisionSeq || bucket.containsRow(id.sequence())) {
+        if (commit.hold().getSeq() < firstDecisionSeq || bucket.containsRow(attempt.getSequence())) {
             store.put(
-                    Table.SEGMENT.createKey(commit.attempt()),
-                    Projections.decodeSegment(commit.holdRecord(), commit.commitRecord()));
+                    Table.SEGMENT.createKey(commit.hold().getAttemptKey()),
+                    Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord()));
         } else {
-            buckets.addRow(bucket, id.sequence(), holdPosition, commitPosition);
+            buckets.addRow(bucket, attempt.getSequence(), holdPosition, commitPosition);
         }
-        addToSummary(commit, id.reservationHash());
+        addToSummary(commit, Index.hashReservation(attempt.getOrigin(), attempt.getCustomer(), attempt.getRequestId()));
     }
 
     private void addRow(Index index, ByteString name, long... row) {
@@ -200,7 +204,8 @@ public final class Ledger {
         if (reservationHashes.getSize() == 0) {
             summary.clear().setFirstSeq(commit.chargeSeq());
         }
-        summary.setMaxEndS(Math.max(summary.getMaxEndS(), commit.endS()));
+        summary.setMaxEndS(
+                Math.max(summary.getMaxEndS(), commit.hold().getLoad().endS()));
         reservationHashes.appendInt(reservationHash);
         if (Index.getOffsetInBucket(commit.chargeSeq() + 1) == 0) {
             writeSummary();
@@ -223,7 +228,8 @@ public final class Ledger {
     private void moveLegacyHolds() {
         for (Hold hold : legacyHolds) {
             long seq = hold.getDecision().getSeq();
-            holdPositionsBySeq.put(seq, blocks.appendFrame(Projections.encodeHold(hold)));
+            holdPositionsBySeq.put(
+                    seq, blocks.appendFrame(LoggedHold.fromMessage(hold).getRecord()));
             store.delete(Table.HOLD.createKey(seq));
         }
         legacyHolds = List.of();

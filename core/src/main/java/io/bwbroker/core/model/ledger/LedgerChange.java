@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.ledger;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Event;
 
 /** What an applied record adds to the {@link Ledger} once it is durable. */
@@ -11,7 +12,7 @@ public sealed interface LedgerChange {
     }
 
     /** An admit decision and its unresolved hold. */
-    record Held(long seq, ByteString holdRecord) implements LedgerChange {}
+    record Held(LoggedHold hold) implements LedgerChange {}
 
     /** A decision that holds nothing. */
     record Decided(long seq, ByteString decisionRecord) implements LedgerChange {}
@@ -19,15 +20,7 @@ public sealed interface LedgerChange {
     record Aborted(long holdSeq) implements LedgerChange {}
 
     /** A charge, an allocation, a segment and, unless {@code eventSeq} is 0, an {@code ALLOCATED} event at {@code timeMs}. */
-    record Committed(
-            long holdSeq,
-            long chargeSeq,
-            long eventSeq,
-            long timeMs,
-            ByteString attempt,
-            long endS,
-            ByteString holdRecord,
-            ByteString commitRecord)
+    record Committed(LoggedHold hold, ByteString commitRecord, long chargeSeq, long eventSeq, long timeMs)
             implements LedgerChange {}
 
     record Freed(long holdSeq, long endS) implements LedgerChange {}

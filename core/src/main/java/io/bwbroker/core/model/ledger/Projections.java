@@ -2,8 +2,11 @@ package io.bwbroker.core.model.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.LoggedCommit;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Event;
@@ -16,29 +19,35 @@ import io.bwbroker.proto.Segment;
 public final class Projections {
     private Projections() {}
 
-    /** Returns a record for a hold that has none of its own: an adopted one, or a row of an older format version. */
-    public static ByteString encodeHold(Hold hold) {
-        return RecordCodec.encodeRecord(LogRecord.newBuilder().setHold(hold).build());
-    }
-
-    public static Hold decodeHold(ByteString holdRecord) {
-        return RecordCodec.decodeRecord(holdRecord).getHold();
-    }
-
-    static Allocation decodeAllocation(ByteString holdRecord) {
-        return decodeHold(holdRecord).getAllocation();
-    }
-
     static Decision decodeDecision(ByteString holdOrDecisionRecord) {
-        LogRecord record = RecordCodec.decodeRecord(holdOrDecisionRecord);
+        LoggedRecord logged = RecordCodec.decodeLoggedRecord(holdOrDecisionRecord);
+        if (logged instanceof LoggedHold hold) {
+            return hold.toDecision();
+        }
+        LogRecord record = logged.toLogRecord();
         return record.hasHold()
                 ? record.getHold().getDecision()
                 : record.getDecision().getDecision();
     }
 
     static LedgerEntry decodeCharge(long seq, ByteString holdRecord, ByteString commitRecord) {
-        CommitRecord commit = RecordCodec.decodeRecord(commitRecord).getCommit();
-        return Billing.createCharge(seq, decodeHold(holdRecord), commit.getDownstreamOffersList(), commit.getTimeMs());
+        LoggedHold hold = RecordCodec.decodeHoldRecord(holdRecord);
+        LoggedCommit commit = RecordCodec.decodeCommitRecord(commitRecord);
+        DecodedAttempt attempt = hold.getAttempt();
+        long downstreamMicros = 0;
+        for (int index = 0; index < commit.getDownstreamOffers().size(); index++) {
+            downstreamMicros += commit.getDownstreamOffers().getPriceMicros(index);
+        }
+        return LedgerEntry.newBuilder()
+                .setSeq(seq)
+                .setReservationId(attempt.getReservationId())
+                .setPayer(attempt.getPayer())
+                .setDownstreamDomain(attempt.getDownstreamDomain())
+                .setTimeMs(commit.getTimeMs())
+                .setAmountMicros(hold.getOffer().getPriceMicros(0))
+                .setDownstreamMicros(downstreamMicros)
+                .setBillingTimeS(attempt.getArrivalMs() / 1000)
+                .build();
     }
 
     /** {@code row} is of {@link Index#EVENTS}, and points to {@code frame}. */
@@ -49,7 +58,8 @@ public final class Projections {
                 .setTimeMs(row[Index.EVENT_TIME_MS]);
         try {
             return (event.getType() == Event.Type.ALLOCATED
-                            ? event.setAllocation(decodeAllocation(frame))
+                            ? event.setAllocation(
+                                    RecordCodec.decodeHoldRecord(frame).toAllocation())
                             : event.mergeFrom(frame))
                     .build();
         } catch (InvalidProtocolBufferException e) {
@@ -59,8 +69,8 @@ public final class Projections {
 
     /** Returns the segment as the commit left it. */
     public static Segment decodeSegment(ByteString holdRecord, ByteString commitRecord) {
-        Hold hold = decodeHold(holdRecord);
-        CommitRecord commit = RecordCodec.decodeRecord(commitRecord).getCommit();
+        Hold hold = RecordCodec.decodeHoldRecord(holdRecord).toHold();
+        CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
         return Segment.newBuilder()
                 .setHold(hold.hasContext() ? removeBorrowing(hold) : hold)
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
