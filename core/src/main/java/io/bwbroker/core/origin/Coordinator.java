@@ -86,7 +86,7 @@ public final class Coordinator implements OriginListener {
         this.log = log;
         this.scheduler = scheduler;
         this.environment = environment;
-        this.flowControl = new FlowControl(state, scheduler, environment, options);
+        this.flowControl = new FlowControl(state, scheduler, options);
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         this.participant =
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
@@ -109,6 +109,11 @@ public final class Coordinator implements OriginListener {
         } else if (operation != null) {
             operation.onSignal(signal);
         }
+    }
+
+    @Override
+    public void onCredits(Map<List<String>, Integer> creditsByPrefix) {
+        flowControl.setCredits(creditsByPrefix);
     }
 
     RequestResolver getResolver() {

@@ -201,7 +201,7 @@ final class Rerouter {
             // A reroute takes three round trips.
             window.recordRoundTrip(
                     (scheduler.getMonotonicMs() - transaction.getStartMs()) / 3,
-                    permit.getTargetMs(),
+                    150,
                     runningKeys.size(),
                     permit.getActiveCount() - runningKeys.size());
             finishReplacement(task, old, member.key);

@@ -83,7 +83,7 @@ abstract class Setup extends Negotiation {
     void onAttemptSignal(Signal signal) {
         if (probe != null
                 && (signal.getType() == Signal.Type.BLOCKED || signal.getType() == Signal.Type.PROBE_REFUSED)) {
-            permit.getProbeQueue().recordRefusal();
+            permit.getProbeQueue().recordAnswer();
         }
         switch (signal.getType()) {
             case HELD -> onHeld(signal);
@@ -129,7 +129,7 @@ abstract class Setup extends Negotiation {
     private void onHeld(Signal answer) {
         OpenSignal decided = Objects.requireNonNull(hold, "HELD without a hold");
         if (!holdQueued) {
-            recordRoundTrip(decided);
+            decided.recordAnswer(coordinator.getMonotonicMs());
         }
         if (checkPrice(answer, true)) {
             cancelTimer();
@@ -148,7 +148,7 @@ abstract class Setup extends Negotiation {
         long nowMs = coordinator.getMonotonicMs();
         OpenSignal answered = Objects.requireNonNull(probe, "an answer without a probe");
         answered.recordAnswer(nowMs);
-        permit.getProbeQueue().recordRoundTrip(getRoute(), nowMs - answered.getFirstSendMs());
+        permit.getProbeQueue().recordAnswer();
         forgetProbe();
         if (isDryRun()) {
             finishDryRun(answered.local, answer);
