@@ -176,6 +176,166 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      tags: [customer]
+      summary: List the caller's feeds by feed ID
+      description: A page may be short or empty, as in the listing of reservations. Continue until `next` is null.
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The next of the previous page."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}, description: "The page size."}
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/FeedState"}, description: "Only this state."}
+        - {name: source, in: query, schema: {type: string}, description: "Only from this site."}
+        - {name: destination, in: query, schema: {type: string}, description: "Only to this site."}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only ending after this."}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/RequestTime"}, description: "Only starting before this."}
+        - {name: label, in: query, schema: {type: string}, description: "Only with this label, as NAME:VALUE."}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{feed_id}:
+    parameters: [{$ref: "#/components/parameters/FeedId"}]
+    get:
+      operationId: getFeed
+      tags: [customer]
+      summary: Get a feed
+      responses:
+        "200":
+          description: The feed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        "404":
+          description: The customer has no such feed here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: releaseFeed
+      tags: [customer]
+      summary: Release every reservation of a feed
+      responses:
+        "200":
+          description: Every domain has released them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        "202":
+          description: A release is still under way after 5 s.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        "404":
+          description: The customer has no such feed here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The request with this ID is pending or refused.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{feed_id}/refund:
+    parameters: [{$ref: "#/components/parameters/FeedId"}]
+    get:
+      operationId: getFeedRefund
+      tags: [customer]
+      summary: Get the credits that releasing a feed would give now
+      responses:
+        "200":
+          description: The credits.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Refund"}}}
+        "404":
+          description: The customer has no such feed here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: The request with this ID is pending or refused.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{feed_id}/quotes:
+    parameters: [{$ref: "#/components/parameters/FeedId"}]
+    post:
+      operationId: quoteRevision
+      tags: [customer]
+      summary: Get the price of a revision without holding anything
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevisionRequest"}}}
+      responses:
+        "200":
+          description: The sums of its charges and credits, with the path of its first new reservation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}
+        "404":
+          description: The customer has no such feed here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{feed_id}/revisions/{revision_id}:
+    parameters: [{$ref: "#/components/parameters/FeedId"}, {$ref: "#/components/parameters/RevisionId"}]
+    put:
+      operationId: putRevision
+      tags: [customer]
+      summary: Change a whole feed, or nothing
+      description: Repeating the call returns the original outcome, with the feed as it is now.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevisionRequest"}}}
+      responses:
+        "201":
+          description: Confirmed. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        "202":
+          description: Pending after 5 s. Repeat the call.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        "404":
+          description: The customer has no such feed here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "409":
+          description: Refused, and the feed is unchanged. Final.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "421":
+          description: A source site belongs to another domain.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The revision ID was used with different parameters.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getRevision
+      tags: [customer]
+      summary: Get the outcome of a revision
+      responses:
+        "200":
+          description: The revision.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}
+        "404":
+          description: The customer has no such feed or revision here.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410":
+          description: A write-off ended the request. Final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/quotes:
     post:
       operationId: createQuote
@@ -932,6 +1092,18 @@ components:
       in: path
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    FeedId:
+      name: feed_id
+      description: The request ID of any confirmed reservation of the feed.
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
+    RevisionId:
+      name: revision_id
+      description: Unique within its feed.
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$"}
     GroupId:
       name: group_id
       in: path
@@ -1020,6 +1192,7 @@ components:
             A request ID. That reservation's capacity counts as free, and it is released if this one is confirmed.
             Omitted fields are inherited, and start alone keeps the duration. A running reservation is replaced from now.
         labels: {$ref: "#/components/schemas/Labels"}
+        reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         alternatives: {type: boolean, description: "Only in a quote. If capacity is lacking, reports what would fit."}
     Labels:
       type: object
@@ -1030,9 +1203,10 @@ components:
     GroupRequest:
       type: object
       additionalProperties: false
-      required: [reservations]
+      description: It needs a reservation or a revision, and may buy up to 256 reservations in all.
       properties:
-        reservations: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/GroupMember"}}
+        reservations: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/GroupMember"}}
+        revisions: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/GroupRevision"}}
     GroupMember:
       type: object
       description: A ReservationRequest with its ID. diverse_from may name another member.
@@ -1052,6 +1226,7 @@ components:
         diverse_from: {type: string}
         diverse_from_path: {type: [array, "null"], items: {type: string}}
         protectable: {type: boolean}
+        reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         replaces: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
     Group:
@@ -1062,7 +1237,115 @@ components:
         group_id: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+        feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}, description: "The revised feeds, if it is confirmed."}
+        cost_micros: {type: integer, format: int64, description: "Its charges less its credits."}
+        refused_feed_id: {type: string}
         refused_request_id: {type: string, description: "The member whose refusal ended the group."}
+        refusal: {$ref: "#/components/schemas/Refusal"}
+    ReroutePercent:
+      type: integer
+      description: How much more than the booked price an automatic reroute may cost, from 0 to 10,000.
+    Role: {type: string, enum: [primary, backup]}
+    FeedState: {type: string, enum: [scheduled, active, ended, released]}
+    Feed:
+      type: object
+      additionalProperties: false
+      required:
+        [feed_id, origin, source, destination, mbps, start, end, backup, labels, state, health, net_micros, changed_by,
+         created_at, left_behind, reservations]
+      properties:
+        feed_id: {type: string}
+        origin: {type: string}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        backup: {type: boolean}
+        backup_source: {type: string, description: "Present if the backup has its own, as are the next two."}
+        backup_destination: {type: string}
+        backup_mbps: {type: integer, format: int64}
+        path: {type: array, items: {type: string}, description: "Present if the customer has fixed the primary's links."}
+        max_price_micros: {type: integer, format: int64}
+        reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        labels: {$ref: "#/components/schemas/Labels"}
+        state: {$ref: "#/components/schemas/FeedState"}
+        health: {type: string, enum: [ok, unprotected, impaired], description: "That of the worst second of the remaining time."}
+        net_micros: {type: integer, format: int64, description: "All charges less all credits."}
+        changed_by: {type: string, description: "The ID of the customer's last confirmed request, revision or revising group."}
+        created_at: {$ref: "#/components/schemas/Time"}
+        left_behind: {type: array, items: {type: string}, description: "The reservations that do not match the feed."}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}, description: "Those that are not released."}
+    FeedPage:
+      type: object
+      additionalProperties: false
+      required: [feeds, next]
+      properties:
+        feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+        next: {type: [string, "null"], description: "The after parameter of the next page."}
+    RevisionRequest:
+      type: object
+      additionalProperties: false
+      description: Omitted fields stay. It takes at most one of end, duration_s and extend_s.
+      properties:
+        start: {$ref: "#/components/schemas/RequestTime", description: "Alone, it keeps the duration."}
+        end: {$ref: "#/components/schemas/RequestTime"}
+        duration_s: {type: integer, format: int64}
+        extend_s: {type: integer, format: int64, description: "Adds this time after the end, in new reservations."}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        path: {type: [array, "null"], items: {type: string}, description: "Fixes the links of the primary."}
+        backup: {type: boolean}
+        backup_source: {type: string}
+        backup_destination: {type: string}
+        backup_mbps: {type: integer, format: int64}
+        labels: {type: [object, "null"], additionalProperties: {type: string}, description: "Replaces all labels."}
+        max_price_micros: {type: integer, format: int64, description: "Limits each reservation, from this revision on."}
+        reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        max_total_micros: {type: integer, format: int64, description: "Limits the sum of the totals of this revision's new reservations."}
+        release: {type: boolean, description: "Releases the feed. It takes no other field."}
+        clear:
+          type: [array, "null"]
+          items: {type: string}
+          description: "Fields to unset: path, backup_source, backup_destination, backup_mbps, max_price_micros, reroute_percent."
+    GroupRevision:
+      type: object
+      additionalProperties: false
+      description: A RevisionRequest with the ID of its feed.
+      required: [feed_id]
+      properties:
+        feed_id: {type: string}
+        start: {$ref: "#/components/schemas/RequestTime"}
+        end: {$ref: "#/components/schemas/RequestTime"}
+        duration_s: {type: integer, format: int64}
+        extend_s: {type: integer, format: int64}
+        source: {type: string}
+        destination: {type: string}
+        mbps: {type: integer, format: int64}
+        path: {type: [array, "null"], items: {type: string}}
+        backup: {type: boolean}
+        backup_source: {type: string}
+        backup_destination: {type: string}
+        backup_mbps: {type: integer, format: int64}
+        labels: {type: [object, "null"], additionalProperties: {type: string}}
+        max_price_micros: {type: integer, format: int64}
+        reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
+        max_total_micros: {type: integer, format: int64}
+        release: {type: boolean}
+        clear:
+          type: [array, "null"]
+          items: {type: string}
+    Revision:
+      type: object
+      additionalProperties: false
+      required: [outcome, cost_micros]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        cost_micros: {type: integer, format: int64, description: "Its charges less its credits."}
+        feed: {$ref: "#/components/schemas/Feed"}
+        refused_request_id: {type: string}
+        refused_feed_id: {type: string}
         refusal: {$ref: "#/components/schemas/Refusal"}
     Refund:
       type: object
@@ -1112,6 +1395,8 @@ components:
           type: object
           additionalProperties: {type: integer, format: int64}
           description: "Each domain's credit, once releasing."
+        feed_id: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
         released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
         extends: {type: string}
         diverse_from: {type: string}
@@ -1128,11 +1413,11 @@ components:
         extensions:
           type: array
           items: {type: string}
-          description: "The request IDs of its confirmed, unreleased extensions, in order, up to 256. Absent if there is none."
+          description: "The request IDs of its confirmed, unreleased extensions, in order. Absent if there is none."
         backups:
           type: array
           items: {type: string}
-          description: "The request IDs of the confirmed, unreleased reservations that are diverse_from it, up to 256. Absent if none."
+          description: "The request IDs of the confirmed, unreleased backups. Absent if none. Neither list changes after its release."
         created_at: {$ref: "#/components/schemas/Time", description: "When the request arrived, or was negotiated again over 60 s later."}
     Quote:
       type: object
@@ -1140,6 +1425,8 @@ components:
       required: [available, source, destination, mbps, start, end, path, hops, total_micros]
       properties:
         available: {type: boolean}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Quote"}, description: "For a revision: what it would buy, each with its role."}
+        role: {$ref: "#/components/schemas/Role"}
         replaced_credit_micros: {type: integer, format: int64, description: "What the replaced reservation would be credited."}
         alternatives: {$ref: "#/components/schemas/Alternatives"}
         source: {type: string}
@@ -1288,8 +1575,12 @@ components:
       required: [seq, type, request_id, time]
       properties:
         seq: {type: integer, format: int64}
-        type: {type: string, enum: [confirmed, refused, released, replaced, impaired, terminated]}
-        request_id: {type: string}
+        type: {type: string, enum: [confirmed, refused, released, replaced, impaired, terminated, restored, unprotected, protected, revised]}
+        request_id: {type: string, description: "The feed's ID in restored, unprotected, protected and revised."}
+        feed_id: {type: string}
+        cause: {type: string, enum: [outage, outage_ended, reroute, termination], description: "Absent if the customer is the cause."}
+        domain: {type: string, description: "The carrier that declared the outage or the termination."}
+        link: {type: string, description: "The link of the outage."}
         time: {$ref: "#/components/schemas/Time"}
     EventPage:
       type: object

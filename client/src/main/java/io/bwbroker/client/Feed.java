@@ -41,6 +41,7 @@ public record Feed(
         String health,
         long netMicros,
         String changedBy,
+        Instant createdAt,
         List<String> leftBehind,
         List<Reservation> reservations) {
 

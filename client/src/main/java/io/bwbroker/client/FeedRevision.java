@@ -117,15 +117,23 @@ public final class FeedRevision {
     /** Returns the request body. */
     @Override
     public String toString() {
-        return fields.toString();
+        return toJson().toString();
     }
 
+    /** The API ignores a null field, and takes the names of the fields to remove in {@code clear}. */
     @JsonValue
     ObjectNode toJson() {
-        return fields.deepCopy();
+        ObjectNode body = fields.deepCopy();
+        fields.forEachEntry((name, value) -> {
+            if (value.isNull()) {
+                body.remove(name);
+                body.withArrayProperty("clear").add(name);
+            }
+        });
+        return body;
     }
 
     private FeedRevision withField(String name, @Nullable Object value) {
-        return new FeedRevision(toJson().set(name, Json.MAPPER.valueToTree(value)));
+        return new FeedRevision(fields.deepCopy().set(name, Json.MAPPER.valueToTree(value)));
     }
 }

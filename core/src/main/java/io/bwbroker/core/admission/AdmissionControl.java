@@ -11,11 +11,13 @@ import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -182,6 +184,34 @@ public final class AdmissionControl {
         }
         return new Verdict.Admissible(
                 load, offerTemplate.withFirstPrice(priceMicros, usageMicros), contended, null, List.of());
+    }
+
+    /**
+     * Returns {@code offer} without the rise of the rates since {@code old} was sold, for the bandwidth and time that both have. The
+     * rise is the ratio of the two prices of all of {@code old}, so unchanged time-of-day rates give no discount.
+     */
+    public Offer keepOldPrice(Offer offer, Allocation allocation, Hold old) {
+        Allocation sold = old.getAllocation();
+        long startS = Math.max(sold.getStartS(), allocation.getStartS());
+        long endS = Math.min(sold.getEndS(), allocation.getEndS());
+        BigInteger presentMicros =
+                tariff.computeUsageMicros(old.getUpstreamDomain(), sold.getMbps(), sold.getStartS(), sold.getEndS());
+        BigInteger riseMicros =
+                presentMicros.subtract(BigInteger.valueOf(old.getOffer().getUsageMicros()));
+        if (startS >= endS || riseMicros.signum() <= 0) {
+            return offer;
+        }
+        long discountMicros = tariff.computeUsageMicros(
+                        allocation.getUpstreamDomain(), Math.min(sold.getMbps(), allocation.getMbps()), startS, endS)
+                .multiply(riseMicros)
+                .add(presentMicros)
+                .subtract(BigInteger.ONE)
+                .divide(presentMicros)
+                .longValueExact();
+        return offer.toBuilder()
+                .setPriceMicros(offer.getPriceMicros() - discountMicros)
+                .setUsageMicros(offer.getUsageMicros() - discountMicros)
+                .build();
     }
 
     private Refusal refuseForCapacity(

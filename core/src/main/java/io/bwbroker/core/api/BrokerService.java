@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Reservation;
@@ -35,12 +37,43 @@ public interface BrokerService {
     /** Replies with a {@code RELEASING} reservation that has the credits of a release at this time. It changes nothing. */
     void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback);
 
-    /** Confirms all of {@code requests}, which are by request ID, or none. Replies as {@link #reserve} does. */
+    /** Confirms all of {@code requests}, which are by request ID, and of {@code revisions}, which are by feed ID, or none. Replies as {@link #reserve} does. */
     void reserveGroup(
             String customer,
             String groupId,
             Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions,
             Consumer<Reply<GroupStatus>> callback);
+
+    default void reserveGroup(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Consumer<Reply<GroupStatus>> callback) {
+        reserveGroup(customer, groupId, requests, Map.of(), callback);
+    }
+
+    /** Here and in the other calls about a feed, {@code feedId} may be the request ID of any of its confirmed reservations. */
+    void getFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback);
+
+    /** Replies as {@link #reserveGroup} does for a group of this one revision. */
+    void reviseFeed(
+            String customer,
+            String feedId,
+            String revisionId,
+            FeedRevision revision,
+            Consumer<Reply<GroupStatus>> callback);
+
+    void getRevision(String customer, String feedId, String revisionId, Consumer<Reply<GroupStatus>> callback);
+
+    /** Replies with the revised intent, and the quotes of the new reservations up to the first that is refused. */
+    void quoteRevision(String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback);
+
+    /** Replies once every reservation is released, or with {@code RELEASING} ones after 5 s. */
+    void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback);
+
+    /** As {@link #quoteRelease}, for each booked reservation of a feed. */
+    void quoteFeedRelease(String customer, String feedId, Consumer<Reply<FeedStatus>> callback);
 
     void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback);
 

@@ -23,6 +23,7 @@ import io.bwbroker.core.model.store.MemoryStore;
 import io.bwbroker.core.origin.Coordinator;
 import io.bwbroker.core.origin.CustomerHandler;
 import io.bwbroker.core.origin.DisruptionRecorder;
+import io.bwbroker.core.origin.FeedHandler;
 import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.origin.PendingCalls;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
@@ -39,6 +40,8 @@ import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Outage;
@@ -72,6 +75,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             Participant participant,
             CustomerHandler customers,
             GroupHandler groups,
+            FeedHandler feedHandler,
             OperatorHandler operators,
             NoticeSender notices,
             OutageHandler outages,
@@ -163,6 +167,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             log.append(LogRecord.newBuilder()
                             .setBootstrap(BootstrapRecord.newBuilder()
                                     .setConfig(config)
+                                    .setFeedsIndexed(true)
                                     .setMacKeyHigh(environment.createSecret())
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
@@ -183,6 +188,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
         coordinator.addResumeListener(terminations::resumeTerminations);
         coordinator.addResumeListener(outages::resumeAnnouncements);
+        GroupHandler groups = new GroupHandler(log, coordinator, customers);
         leadership = new Leadership(
                 log,
                 scheduler,
@@ -190,7 +196,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 guard,
                 coordinator.getParticipant(),
                 customers,
-                new GroupHandler(state, log, reader, coordinator, customers),
+                groups,
+                new FeedHandler(coordinator, customers, groups),
                 new OperatorHandler(state, log, environment, configChanges, reader),
                 notices,
                 outages,
@@ -311,11 +318,51 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             String customer,
             String groupId,
             Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions,
             Consumer<Reply<GroupStatus>> callback) {
         handleWitnessedCall(callback, (leader, call) -> {
             requests.keySet().forEach(requestId -> leader.guard.checkRequest(customer, requestId));
-            leader.groups.reserve(customer, groupId, requests, call);
+            if (!revisions.isEmpty()) {
+                leader.guard.checkAdmitting();
+            }
+            leader.groups.reserve(customer, groupId, requests, revisions, call);
         });
+    }
+
+    @Override
+    public void getFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.getFeed(customer, feedId, call));
+    }
+
+    @Override
+    public void reviseFeed(
+            String customer,
+            String feedId,
+            String revisionId,
+            FeedRevision revision,
+            Consumer<Reply<GroupStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.reviseFeed(customer, feedId, revisionId, revision, call));
+    }
+
+    @Override
+    public void getRevision(String customer, String feedId, String revisionId, Consumer<Reply<GroupStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.getRevision(customer, feedId, revisionId, call));
+    }
+
+    @Override
+    public void quoteRevision(
+            String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.quoteRevision(customer, feedId, revision, call));
+    }
+
+    @Override
+    public void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.releaseFeed(customer, feedId, call));
+    }
+
+    @Override
+    public void quoteFeedRelease(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
+        handleFeedCall(callback, (feeds, call) -> feeds.quoteRelease(customer, feedId, call));
     }
 
     @Override
@@ -412,6 +459,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public DomainView getLocalView() {
         return new StateView(state, environment);
+    }
+
+    /** A feed is not whole while a recovery may still return some of its reservations. */
+    private <T> void handleFeedCall(Consumer<Reply<T>> callback, BiConsumer<FeedHandler, PendingCall<T>> handler) {
+        handleWitnessedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            handler.accept(leader.feedHandler, call);
+        });
     }
 
     /** As {@link #handleCall}, once the neighbours have had their chance to show a new leader that its state was rolled back. */

@@ -5,6 +5,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.signalling.OriginListener;
@@ -46,7 +47,7 @@ public final class Coordinator implements OriginListener {
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final Participant participant;
-    private final Relations relations;
+    private final Feeds feeds;
     private final RequestResolver resolver;
     private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
@@ -92,9 +93,8 @@ public final class Coordinator implements OriginListener {
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
         this.localRoute = new Route(List.of(state.getDomainId()), List.of());
         this.resumer = new Resumer(this, reader);
-        this.relations = new Relations(state, log);
-        this.resolver = new RequestResolver(state, log, environment);
-        scheduler.enqueue(new RelationMigration(state, log, reader, scheduler)::start);
+        this.feeds = new Feeds(state, reader, environment);
+        this.resolver = new RequestResolver(state, log, environment, feeds);
     }
 
     public Participant getParticipant() {
@@ -155,7 +155,7 @@ public final class Coordinator implements OriginListener {
     @Nullable
     Operation findUncertainOperation(Reservation reservation) {
         resumer.resumeDecided(reservation);
-        ByteString key = Relations.createKey(reservation);
+        ByteString key = Reservations.createKey(reservation);
         Transaction.Member member = findMember(key);
         Release release = releasesByKey.get(key);
         if (member != null && (member.mayBeConfirmed() || member.awaitsReleases())) {
@@ -189,8 +189,8 @@ public final class Coordinator implements OriginListener {
         return LocalAttempt.parseStored(reservation.getAttempt(), state.getDomainId());
     }
 
-    Relations getRelations() {
-        return relations;
+    Feeds getFeeds() {
+        return feeds;
     }
 
     /** Returns the route that does not leave this domain. */
@@ -225,13 +225,29 @@ public final class Coordinator implements OriginListener {
         return transaction;
     }
 
+    /** Applies the revisions and starts the releases of {@code group}, which has no member to negotiate. It is stored if it has an ID. */
+    void applyChanges(Group group) {
+        log.appendAtomically(() -> {
+            if (!group.getGroupId().isEmpty()) {
+                log.append(LogRecord.newBuilder().setGroup(group));
+            }
+            feeds.appendConfirmation(group, List.of()).forEach(this::startRelease);
+        });
+    }
+
+    /** Returns an unused request ID for a reservation that the origin makes itself. */
+    String createRequestId(String customer, String prefix) {
+        String requestId = prefix + takeSequence();
+        return feeds.findReservation(customer, requestId) == null ? requestId : createRequestId(customer, prefix);
+    }
+
     /** Returns the release of {@code releasing}, a result of {@link Release#begin}, and starts it unless it is in progress. */
     Release startRelease(Reservation releasing) {
         return startRelease(releasing, /* inherited= */ false);
     }
 
     Release startRelease(Reservation releasing, boolean inherited) {
-        ByteString key = Relations.createKey(releasing);
+        ByteString key = Reservations.createKey(releasing);
         Release release = releasesByKey.get(key);
         if (release == null) {
             release = new Release(this, key, releasing, inherited);
@@ -249,7 +265,9 @@ public final class Coordinator implements OriginListener {
 
     /** {@code byOrigin} adds the origin's own decision record. */
     void appendRefusal(Reservation refused, boolean byOrigin) {
-        flowControl.countRefusal(refused.getCustomer());
+        if (!refused.getRequest().getReroute()) {
+            flowControl.countRefusal(refused.getCustomer());
+        }
         LogRecord.Builder record = LogRecord.newBuilder().setReservation(refused);
         if (byOrigin) {
             String reservationId =

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers the calls of customers. Every answer that is derived from the state waits for a barrier. */
 public final class CustomerHandler {
     /** Stands for the request ID of a quote, which has none. */
-    private static final String QUOTE_REQUEST_ID = "quote";
+    static final String QUOTE_REQUEST_ID = "quote";
 
     private final DomainState state;
     private final LeaderLog log;
@@ -85,12 +86,8 @@ public final class CustomerHandler {
         ByteString key = StoreKeys.createReservationKey(customer, requestId);
         loadCertain(customer, requestId, call, reservation -> {
             switch (reservation.getPhase()) {
-                case CONFIRMED ->
-                    load(
-                            StoreKeys.Table.SEGMENT.createKey(reservation.getAttempt()),
-                            call,
-                            () -> startRelease(key, call));
-                case RELEASING, RELEASED -> awaitRelease(key, call);
+                case CONFIRMED, RELEASING, RELEASED ->
+                    loadPresentVersion(reservation, call, () -> startRelease(key, call));
                 default ->
                     throw new InvalidInputException(
                             Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
@@ -105,14 +102,14 @@ public final class CustomerHandler {
                 throw new InvalidInputException(
                         Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
             }
-            load(
-                    StoreKeys.Table.SEGMENT.createKey(reservation.getAttempt()),
-                    call,
-                    () -> call.completeAfterBarrier(new Reply.Success<>(
-                            reservation.getPhase() == Reservation.Phase.CONFIRMED
-                                    ? Release.begin(log, reservation, environment.getDomainTimeMs() / 1000)
-                                            .build()
-                                    : reservation)));
+            loadPresentVersion(reservation, call, () -> {
+                Reservation present = getPresentVersion(Reservations.createKey(reservation));
+                call.completeAfterBarrier(new Reply.Success<>(
+                        Reservations.isBooked(present)
+                                ? Release.begin(log, present, environment.getDomainTimeMs() / 1000)
+                                        .build()
+                                : present));
+            });
         });
     }
 
@@ -140,6 +137,7 @@ public final class CustomerHandler {
 
     /** The listing marks what is still committing as uncertain, so it waits only for what a reachable path is about to settle. */
     public void awaitReservationListing(String customer, PendingCall<Long> call) {
+        coordinator.getFeeds().checkIndexed();
         Runnable answer = () -> call.completeAfterBarrier(new Reply.Success<>(environment.getDomainTimeMs()));
         call.onTimeout(answer);
         Operation inherited = coordinator.findRecentlyInherited(customer);
@@ -174,7 +172,15 @@ public final class CustomerHandler {
 
     /** Returns true if another request is changing what {@code reservation} would, and runs {@code retry} after its outcome. */
     boolean awaitOtherChange(Reservation reservation, PendingCall<?> call, Runnable retry) {
-        for (ByteString changedKey : OpenReservations.listChangedKeys(reservation)) {
+        return awaitOtherChange(OpenReservations.listChangedKeys(reservation), call, retry);
+    }
+
+    boolean awaitOtherChange(String customer, String feedId, PendingCall<?> call, Runnable retry) {
+        return awaitOtherChange(List.of(StoreKeys.createFeedKey(customer, feedId)), call, retry);
+    }
+
+    private boolean awaitOtherChange(List<ByteString> changedKeys, PendingCall<?> call, Runnable retry) {
+        for (ByteString changedKey : changedKeys) {
             Operation other = findOperation(state.findUndecidedChange(changedKey));
             if (other != null) {
                 other.addListener(call, _ -> call.runHandler(retry));
@@ -184,7 +190,7 @@ public final class CustomerHandler {
         return false;
     }
 
-    private @Nullable Operation findOperation(@Nullable ByteString key) {
+    private Transaction.@Nullable Member findOperation(@Nullable ByteString key) {
         return key == null ? null : coordinator.findMember(key);
     }
 
@@ -223,34 +229,60 @@ public final class CustomerHandler {
         }
     }
 
+    /** A decided change of another part of the feed may wait for an unreachable domain, so the release does not wait for it. */
     private void startRelease(ByteString key, PendingCall<Reservation> call) {
-        Reservation reservation = getExisting(key);
-        Operation replacement = findOperation(state.findUndecidedReplacement(reservation));
-        if (replacement != null) {
-            replacement.addListener(call, _ -> startRelease(key, call));
-            return;
-        }
-        if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
-            coordinator.startRelease(Release.begin(log, reservation, environment.getDomainTimeMs() / 1000)
+        Reservation present = getPresentVersion(key);
+        if (Reservations.isBooked(present)) {
+            Operation replacement = findOperation(state.findUndecidedReplacement(present));
+            Transaction.Member change = findOperation(state.findUndecidedChange(
+                    StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
+            Operation other = change == null || change.getTransaction().isDecided() ? replacement : change;
+            if (other != null) {
+                other.addListener(call, _ -> startRelease(key, call));
+                return;
+            }
+            coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
         }
-        awaitRelease(key, call);
+        awaitRelease(
+                Reservations.createKey(present),
+                call,
+                () -> awaitRelease(key, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key)))));
     }
 
-    private void awaitRelease(ByteString key, PendingCall<Reservation> call) {
+    private void awaitRelease(ByteString key, PendingCall<Reservation> call, Runnable onReleased) {
         Reservation reservation = getExisting(key);
         if (reservation.getPhase() == Reservation.Phase.RELEASED) {
-            call.completeAfterBarrier(new Reply.Success<>(reservation));
-            return;
+            onReleased.run();
+        } else {
+            call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
+            coordinator.startRelease(reservation).addListener(call, _ -> awaitRelease(key, call, onReleased));
         }
-        call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
-        coordinator.startRelease(reservation).addListener(call, result -> {
-            if (result.getPhase() == Reservation.Phase.RELEASED) {
-                call.succeed(result);
-            } else {
-                awaitRelease(key, call);
-            }
-        });
+    }
+
+    /** Returns the reservation with {@code key}, or the last replacement that the origin has made of it, unless that is released. */
+    private Reservation getPresentVersion(ByteString key) {
+        Reservation reservation = getExisting(key);
+        return reservation.getReplacedBy().isEmpty()
+                ? reservation
+                : Objects.requireNonNullElse(
+                        coordinator.getFeeds().getFeed(reservation).findPresentVersion(reservation), reservation);
+    }
+
+    private void loadPresentVersion(Reservation reservation, PendingCall<?> call, Runnable handler) {
+        if (!reservation.getReplacedBy().isEmpty()) {
+            coordinator.getFeeds().checkIndexed();
+        }
+        coordinator
+                .getFeeds()
+                .prefetch(
+                        reservation.getCustomer(),
+                        List.of(reservation.getRequestId()),
+                        () -> load(
+                                StoreKeys.Table.SEGMENT.createKey(getPresentVersion(Reservations.createKey(reservation))
+                                        .getAttempt()),
+                                call,
+                                handler));
     }
 
     /** Passes the reservation to {@code handler}, once it is not one that may be confirmed but looks pending. */
@@ -278,7 +310,7 @@ public final class CustomerHandler {
         if (referencedId == null) {
             handler.run();
         } else {
-            load(StoreKeys.createReservationKey(customer, referencedId), call, handler);
+            coordinator.getFeeds().prefetch(customer, List.of(referencedId), () -> call.runHandler(handler));
         }
     }
 

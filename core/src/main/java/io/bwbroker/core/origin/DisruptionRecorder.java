@@ -12,7 +12,6 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
-import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class DisruptionRecorder {
         this.environment = environment;
         this.coordinator = coordinator;
         this.operating = operating;
-        this.rerouter = new Rerouter(state, log, reader, scheduler, clockGuard, environment, coordinator, operating);
+        this.rerouter = new Rerouter(reader, clockGuard, coordinator, operating);
     }
 
     /**
@@ -78,7 +77,7 @@ public final class DisruptionRecorder {
             } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
                     && reservation.getPhase() != Reservation.Phase.COMMITTING
                     && !shortensOutageOfReroute(key, reservation, disruption)) {
-                recordOutage(key, reservation, disruption);
+                recordOutage(reservation, disruption);
                 answer.accept("");
             }
         });
@@ -98,7 +97,7 @@ public final class DisruptionRecorder {
         return a.getDomain().equals(b.getDomain()) && a.getSerial() == b.getSerial();
     }
 
-    private void recordOutage(ByteString key, Reservation reservation, Disruption outage) {
+    private void recordOutage(Reservation reservation, Disruption outage) {
         List<Disruption> disruptions = new ArrayList<>(reservation.getDisruptionsList());
         int index = Iterables.indexOf(disruptions, known -> isSameOutage(known, outage));
         // An outage only ever shrinks, so the order of its notices does not matter.
@@ -108,7 +107,7 @@ public final class DisruptionRecorder {
         if (!changed || reservation.getPhase() != Reservation.Phase.CONFIRMED) {
             return;
         }
-        LogRecord.Builder record = LogRecord.newBuilder();
+
         if (index >= 0) {
             disruptions.set(
                     index,
@@ -119,15 +118,15 @@ public final class DisruptionRecorder {
                     disruptions.size() < Disruptions.MAX_COUNT - 1
                             ? boundStart(outage)
                             : createHull(boundStart(outage), disruptions.removeLast()));
-            record.setImpairment(true);
         }
         Reservation impaired = reservation.toBuilder()
                 .clearDisruptions()
                 .addAllDisruptions(disruptions)
                 .build();
-        log.append(record.setReservation(impaired));
+        Feeds feeds = coordinator.getFeeds();
+        log.append(feeds.createOutageRecord(impaired, outage, index < 0));
         if (index < 0) {
-            rerouter.add(key, impaired);
+            rerouter.startReroute(feeds.getFeed(impaired));
         }
     }
 

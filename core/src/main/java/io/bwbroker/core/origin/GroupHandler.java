@@ -1,100 +1,166 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
-import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls about groups of reservations. */
-public record GroupHandler(
-        DomainState state, LeaderLog log, StoreReader reader, Coordinator coordinator, CustomerHandler customers) {
-    private static final int MAX_BACKUP_DEPTH = 4;
+public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandler customers) {
+    /** A call's parameters, normalized. {@code group} has only the IDs of {@code requests}. */
+    private record Submission(
+            Group group, Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {}
 
-    /** {@code requests} are by request ID, in the order of the body. */
+    /** {@code requests} are by request ID and {@code revisions} by feed ID, in the order of the body. */
     public void reserve(
-            String customer, String groupId, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions,
+            PendingCall<GroupStatus> call) {
         Identifiers.checkRequestId("group_id", groupId);
-        InvalidInputException.checkRange("number of reservations", requests.size(), 1, Limits.MAX_GROUP_SIZE);
+        InvalidInputException.checkRange(
+                "number of reservations", requests.size(), revisions.isEmpty() ? 1 : 0, Limits.MAX_GROUP_SIZE);
+        InvalidInputException.checkRange("number of revisions", revisions.size(), 0, Limits.MAX_GROUP_SIZE);
         Map<String, ReservationRequest> normalized = new LinkedHashMap<>();
-        requests.forEach((requestId, request) -> runForMember(requestId, () -> {
+        requests.forEach((requestId, request) -> GroupPlan.runForElement("reservations", requestId, () -> {
             Identifiers.checkRequestId("request_id", requestId);
             normalized.put(requestId, RequestSyntax.normalizeBooking(request));
         }));
-        Group group = Group.newBuilder()
-                .setCustomer(customer)
-                .setGroupId(groupId)
-                .addAllRequestIds(requests.keySet())
-                .build();
-        call.onTimeout(() -> call.runHandler(() -> answerPending(group, normalized, call)));
-        loadAndStart(group, normalized, call);
-    }
-
-    private void loadAndStart(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
-        List<ByteString> keys = new ArrayList<>(listMemberKeys(group));
-        keys.add(createKey(group));
-        requests.values().stream()
-                .map(RequestSyntax::findReferencedId)
-                .filter(Objects::nonNull)
-                .forEach(requestId -> keys.add(StoreKeys.createReservationKey(group.getCustomer(), requestId)));
-        loadKeys(keys.iterator(), call, () -> startOrJoin(group, requests, call));
+        Map<String, FeedRevision> normalizedRevisions = new LinkedHashMap<>();
+        revisions.forEach((feedId, revision) -> GroupPlan.runForElement("revisions", feedId, () -> {
+            Identifiers.checkRequestId("feed_id", feedId);
+            normalizedRevisions.put(feedId, RequestSyntax.normalizeRevision(revision));
+        }));
+        submit(customer, groupId, normalized, normalizedRevisions, call);
     }
 
     public void getGroup(String customer, String groupId, PendingCall<GroupStatus> call) {
         Identifiers.checkRequestId("group_id", groupId);
+        answerStored(customer, groupId, call);
+    }
+
+    /** As {@link #reserve}, for normalized parameters. */
+    void submit(
+            String customer,
+            String groupId,
+            Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions,
+            PendingCall<GroupStatus> call) {
+        Submission submission = new Submission(
+                Group.newBuilder()
+                        .setCustomer(customer)
+                        .setGroupId(groupId)
+                        .addAllRequestIds(requests.keySet())
+                        .build(),
+                requests,
+                revisions);
+        call.onTimeout(() -> call.runHandler(() -> answerPending(submission, call)));
+        loadAndStart(submission, call);
+    }
+
+    void answerStored(String customer, String groupId, PendingCall<GroupStatus> call) {
         ByteString key = StoreKeys.createGroupKey(customer, groupId);
         customers.load(key, call, () -> {
             Group group = log.findGroup(key);
             if (group == null) {
                 throw new InvalidInputException(
-                        Reply.Kind.NOT_FOUND, "group_id", "this origin has no group " + groupId);
+                        Reply.Kind.NOT_FOUND,
+                        getKind(groupId) + "_id",
+                        "this origin has no " + getKind(groupId) + " " + groupId);
             }
-            loadKeys(listMemberKeys(group).iterator(), call, () -> {
-                if (listMembers(group).size() < group.getRequestIdsCount()) {
-                    throw new InvalidInputException(
-                            Reply.Kind.NOT_FOUND,
-                            "group_id",
-                            "this origin has lost members of " + groupId + "; repeat its request");
-                }
-                answerAfter(group, coordinator::findUncertainOperation, call);
-            });
+            coordinator
+                    .getFeeds()
+                    .prefetch(
+                            customer,
+                            group.getRequestIdsList(),
+                            () -> call.runHandler(() -> {
+                                if (listMembers(group).size() < group.getRequestIdsCount()) {
+                                    throw new InvalidInputException(
+                                            Reply.Kind.NOT_FOUND,
+                                            getKind(groupId) + "_id",
+                                            "this origin has lost members of " + groupId + "; repeat its request");
+                                }
+                                answerAfter(group, coordinator::findUncertainOperation, call);
+                            }));
         });
     }
 
-    private void startOrJoin(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
-        if (isRepetition(group, requests)) {
-            answerAfter(group, this::findPendingOperation, call);
-        } else {
-            startMissingMembers(group, requests, call);
+    private void loadAndStart(Submission submission, PendingCall<GroupStatus> call) {
+        List<String> requestIds = new ArrayList<>(submission.requests.keySet());
+        requestIds.addAll(submission.revisions.keySet());
+        submission.requests.values().stream()
+                .map(RequestSyntax::findReferencedId)
+                .filter(Objects::nonNull)
+                .forEach(requestIds::add);
+        coordinator
+                .getFeeds()
+                .prefetch(
+                        submission.group.getCustomer(),
+                        requestIds,
+                        () -> customers.load(createKey(submission.group), call, () -> startOrJoin(submission, call)));
+    }
+
+    private void startOrJoin(Submission submission, PendingCall<GroupStatus> call) {
+        Group stored = findRepeated(submission);
+        if (stored != null) {
+            answerAfter(stored, this::findPendingOperation, call);
+            return;
         }
+        GroupPlan plan = new GroupPlan(coordinator, submission.group, submission.requests, submission.revisions);
+        Runnable retry = () -> loadAndStart(submission, call);
+        Group group = plan.getGroup();
+        List<Reservation> members = plan.getMembers();
+        if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))
+                || group.getChangesList().stream()
+                        .anyMatch(change ->
+                                customers.awaitOtherChange(group.getCustomer(), change.getFeedId(), call, retry))) {
+            return;
+        }
+        if (members.isEmpty() && log.isBacklogHalfFull()) {
+            call.fail(Reply.Kind.OVERLOADED, "the origin has too many changes in progress; nothing was recorded");
+            return;
+        } else if (members.isEmpty()) {
+            coordinator.applyChanges(group);
+        } else {
+            RequestQueue.Permit permit =
+                    coordinator.getFlowControl().admitSetups(call, members.getFirst(), members.size(), retry);
+            if (permit == null) {
+                return;
+            }
+            coordinator.startTransaction(group, members, permit);
+        }
+        answerAfter(group, this::findPendingOperation, call);
     }
 
     /**
-     * Returns whether every member is stored.
+     * Returns the stored group, if it has every member and revision of {@code submission}.
      *
      * @throws InvalidInputException if the group's ID or that of a member was used with other parameters
      */
-    private boolean isRepetition(Group group, Map<String, ReservationRequest> requests) {
+    private @Nullable Group findRepeated(Submission submission) {
+        Group group = submission.group;
         Group stored = log.findGroup(createKey(group));
         List<Reservation> existing = listMembers(group);
         for (Reservation member : existing) {
@@ -104,88 +170,46 @@ public record GroupHandler(
                         "request_id",
                         member.getRequestId() + " was used outside this group");
             }
-            RequestSyntax.checkRepetition(member, Objects.requireNonNull(requests.get(member.getRequestId())));
+            RequestSyntax.checkRepetition(
+                    member, Objects.requireNonNull(submission.requests.get(member.getRequestId())));
         }
-        if (stored != null && !hasSameMembers(stored, requests.keySet())) {
+        if (stored == null) {
+            return null;
+        }
+        if (!hasSameContent(stored, submission)) {
             throw new InvalidInputException(
                     Reply.Kind.PARAMETER_MISMATCH,
-                    "group_id",
-                    group.getGroupId() + " was used with other reservations");
+                    getKind(group.getGroupId()) + "_id",
+                    group.getGroupId() + " was used with other "
+                            + (submission.revisions.isEmpty() ? "reservations" : "parameters"));
         }
-        return existing.size() == requests.size();
+        return existing.size() == submission.requests.size() && stored.getChangesCount() == submission.revisions.size()
+                ? stored
+                : null;
     }
 
-    /** An empty request ID in {@code stored} matches any. */
-    private static boolean hasSameMembers(Group stored, Set<String> requestIds) {
-        return stored.getRequestIdsCount() == requestIds.size()
-                && stored.getRequestIdsList().stream().allMatch(id -> id.isEmpty() || requestIds.contains(id));
-    }
-
-    /** All members are missing, or those that no neighbour has returned in a recovery. */
-    private void startMissingMembers(
-            Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
-        RequestResolver resolver = coordinator.getResolver();
-        List<Reservation> members = new ArrayList<>();
-        Map<String, ReservationRequest> missing = Maps.filterKeys(
-                requests, id -> log.findReservation(StoreKeys.createReservationKey(group.getCustomer(), id)) == null);
-        missing.forEach((requestId, request) -> runForMember(
-                requestId,
-                () -> members.add(resolver.resolve(group.getCustomer(), requestId, request).toBuilder()
-                        .setGroupId(group.getGroupId())
-                        .build())));
-        members.replaceAll(member -> joinMovedChain(member, members));
-        Set<String> changedIds = new HashSet<>();
-        for (Reservation member : members) {
-            if (customers.awaitOtherChange(member, call, () -> startOrJoin(group, requests, call))) {
-                return;
-            }
-            runForMember(member.getRequestId(), () -> checkMember(member, members, changedIds));
+    /** A group that a recovery has rebuilt lacks its revisions, and has an empty request ID for each member that has not returned. */
+    private boolean hasSameContent(Group stored, Submission submission) {
+        List<String> sentIds = new ArrayList<>(stored.getRequestIdsList());
+        boolean planned = sentIds.removeAll(listMembers(stored).stream()
+                .filter(Reservation::hasIntent)
+                .map(Reservation::getRequestId)
+                .toList());
+        if (!sentIds.stream().allMatch(id -> id.isEmpty() || submission.requests.containsKey(id))) {
+            return false;
         }
-        RequestQueue.Permit permit = coordinator
-                .getFlowControl()
-                .admitSetups(call, members.getFirst(), members.size(), () -> loadAndStart(group, requests, call));
-        if (permit != null) {
-            coordinator.startTransaction(group, members, permit);
-            answerAfter(group, this::findPendingOperation, call);
+        if (stored.getChangesCount() == 0 && !submission.revisions.isEmpty()) {
+            return planned || sentIds.contains("");
         }
-    }
-
-    /** An extension that is replaced together with the root of its chain extends the new root. */
-    private Reservation joinMovedChain(Reservation member, List<Reservation> members) {
-        if (!member.getRequest().hasReplaces()) {
-            return member;
-        }
-        Reservation old = Objects.requireNonNull(log.findReservation(StoreKeys.createReservationKey(
-                member.getCustomer(), member.getRequest().getReplaces())));
-        String rootId = coordinator.getRelations().findRoot(old).getRequestId();
-        return members.stream()
-                .filter(other ->
-                        other.getRequest().getReplaces().equals(rootId) && other.getEndS() <= member.getStartS())
-                .findFirst()
-                .map(root ->
-                        member.toBuilder().setRootRequestId(root.getRequestId()).build())
-                .orElse(member);
-    }
-
-    private void checkMember(Reservation member, List<Reservation> members, Set<String> changedIds) {
-        ReservationRequest request = member.getRequest();
-        String changedId = request.hasExtendedRequestId() ? member.getRootRequestId() : request.getReplaces();
-        if (!changedId.isEmpty() && !changedIds.add(changedId)) {
-            throw new InvalidInputException(
-                    request.hasReplaces() ? "replaces" : "extends", "another member also changes " + changedId);
-        }
-        Reservation primary = member;
-        for (int depth = 0; depth <= MAX_BACKUP_DEPTH; depth++) {
-            int index = GroupSetup.findPrimaryIndex(coordinator.getRelations(), primary, members);
-            if (index < 0) {
-                RequestResolver resolver = coordinator.getResolver();
-                resolver.createRouteSearch(member, primary == member ? resolver.findPrimaryRoute(member) : null, false);
-                return;
-            }
-            primary = members.get(index);
-        }
-        throw new InvalidInputException(
-                "diverse_from", "forms a cycle, or a chain of more than " + MAX_BACKUP_DEPTH + " members");
+        Map<String, FeedRevision> revisionsByFeedId = new HashMap<>();
+        submission.revisions.forEach((requestId, revision) -> {
+            Reservation member = coordinator.getFeeds().findReservation(stored.getCustomer(), requestId);
+            revisionsByFeedId.put(member == null ? requestId : Reservations.getFeedId(member), revision);
+        });
+        return sentIds.size() == submission.requests.size()
+                && stored.getChangesCount() == submission.revisions.size()
+                && stored.getChangesList().stream()
+                        .allMatch(change -> change.getRevision().equals(revisionsByFeedId.get(change.getFeedId())));
     }
 
     /** Answers once {@code findOperation} returns null for every member. */
@@ -198,56 +222,60 @@ public record GroupHandler(
                 return;
             }
         }
-        call.completeAfterBarrier(new Reply.Success<>(GroupStatus.newBuilder()
-                .setGroupId(group.getGroupId())
-                .addAllReservations(listMembers(group))
-                .build()));
+        for (Reservation released : listReservations(group, group.getReleasedRequestIdsList())) {
+            if (coordinator.findOperation(Reservations.createKey(released)) instanceof Release release
+                    && release.isProgressing()) {
+                release.addListener(call, _ -> answerAfter(group, findOperation, call));
+                return;
+            }
+        }
+        call.completeAfterBarrier(new Reply.Success<>(createStatus(group)));
     }
 
-    private void answerPending(Group group, Map<String, ReservationRequest> requests, PendingCall<GroupStatus> call) {
-        if (isRepetition(group, requests)) {
-            answerAfter(group, coordinator::findUncertainOperation, call);
+    private GroupStatus createStatus(Group group) {
+        List<Reservation> members = listMembers(group);
+        GroupStatus.Builder status =
+                GroupStatus.newBuilder().setGroupId(group.getGroupId()).addAllReservations(members);
+        if (members.stream().allMatch(Reservations::wasConfirmed)) {
+            List<String> creditedIds = new ArrayList<>(group.getReleasedRequestIdsList());
+            members.forEach(member -> creditedIds.add(member.getRequest().getReplaces()));
+            status.setCostMicros(
+                    members.stream().mapToLong(Reservation::getTotalMicros).sum()
+                            - listReservations(group, creditedIds).stream()
+                                    .mapToLong(Reservations::sumCreditsMicros)
+                                    .sum());
+            listReservations(group, Lists.transform(group.getChangesList(), FeedChange::getRequestId))
+                    .forEach(member -> status.addFeeds(
+                            coordinator.getFeeds().getFeed(member).toStatus()));
+        }
+        return status.build();
+    }
+
+    private void answerPending(Submission submission, PendingCall<GroupStatus> call) {
+        Group stored = findRepeated(submission);
+        if (stored != null) {
+            answerAfter(stored, coordinator::findUncertainOperation, call);
         }
     }
 
     private @Nullable Operation findPendingOperation(Reservation member) {
         coordinator.getResumer().resumeDecided(member);
-        return coordinator.findMember(Relations.createKey(member));
+        return coordinator.findMember(Reservations.createKey(member));
     }
 
     private List<Reservation> listMembers(Group group) {
-        return listMemberKeys(group).stream()
-                .map(log::findReservation)
-                .filter(Objects::nonNull)
-                .toList();
+        return listReservations(group, group.getRequestIdsList());
     }
 
-    private void loadKeys(Iterator<ByteString> keys, PendingCall<GroupStatus> call, Runnable handler) {
-        while (keys.hasNext()) {
-            ByteString key = keys.next();
-            if (!reader.isResident(key)) {
-                reader.prefetch(key, () -> loadKeys(keys, call, handler));
-                return;
-            }
-        }
-        call.runHandler(handler);
-    }
-
-    private static List<ByteString> listMemberKeys(Group group) {
-        return group.getRequestIdsList().stream()
-                .map(requestId -> StoreKeys.createReservationKey(group.getCustomer(), requestId))
-                .toList();
+    private List<Reservation> listReservations(Group group, List<String> requestIds) {
+        return coordinator.getFeeds().listReservations(group.getCustomer(), requestIds);
     }
 
     private static ByteString createKey(Group group) {
         return StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId());
     }
 
-    private static void runForMember(String requestId, Runnable action) {
-        try {
-            action.run();
-        } catch (InvalidInputException e) {
-            throw e.withPrefix("reservations[" + requestId + "].");
-        }
+    private static String getKind(String groupId) {
+        return Revisions.isRevisionId(groupId) ? "revision" : "group";
     }
 }

@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
@@ -9,7 +8,6 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
-import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
@@ -17,7 +15,6 @@ import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Siblings;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
@@ -42,8 +39,7 @@ final class GroupSetup {
     private static final class Slot {
         final Transaction.Member member;
 
-        @Nullable
-        Slot primary;
+        final List<Slot> primaries = new ArrayList<>();
 
         boolean hasBackup;
         boolean sequential;
@@ -63,7 +59,7 @@ final class GroupSetup {
         }
 
         boolean isReady() {
-            return setup == null && local == null && (primary == null || primary.local != null);
+            return setup == null && local == null && primaries.stream().allMatch(primary -> primary.local != null);
         }
     }
 
@@ -206,6 +202,7 @@ final class GroupSetup {
     private final List<Slot> slots = new ArrayList<>();
 
     private final GroupLenders lenders;
+    private final Diversity diversity;
     /** Shared by the members, so the progress of one counts for all. */
     private final Deadline deadline;
 
@@ -223,7 +220,7 @@ final class GroupSetup {
     private int reorderCount;
 
     /** A backup follows its primary, if that is among the members. */
-    GroupSetup(Coordinator coordinator, Transaction transaction, RequestQueue.Permit permit) {
+    GroupSetup(Coordinator coordinator, Transaction transaction, List<String> releasedIds, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.permit = permit;
@@ -237,31 +234,13 @@ final class GroupSetup {
         List<Reservation> reservations =
                 slots.stream().map(slot -> slot.member.reservation).toList();
         this.lenders = new GroupLenders(coordinator, reservations);
+        this.diversity = new Diversity(coordinator.getFeeds(), reservations, releasedIds);
         for (Slot slot : slots) {
-            int primaryIndex = findPrimaryIndex(coordinator.getRelations(), slot.member.reservation, reservations);
-            if (primaryIndex >= 0) {
-                slot.primary = slots.get(primaryIndex);
-                slot.primary.hasBackup = true;
+            for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
+                slot.primaries.add(slots.get(reservations.indexOf(primary)));
+                slot.primaries.getLast().hasBackup = true;
             }
         }
-    }
-
-    /** Returns the index of the member that is, or replaces, the reservation that {@code backup} is diverse from, or -1. */
-    static int findPrimaryIndex(Relations relations, Reservation backup, List<Reservation> members) {
-        ReservationRequest request = Requests.getEffective(backup);
-        if (!request.hasDiverseFrom()) {
-            return -1;
-        }
-        Reservation booked = relations
-                .log()
-                .findReservation(StoreKeys.createReservationKey(backup.getCustomer(), request.getDiverseFrom()));
-        String primaryId = booked == null
-                ? request.getDiverseFrom()
-                : relations.findSuccessor(booked).getRequestId();
-        return Iterables.indexOf(
-                members,
-                member -> member.getRequestId().equals(primaryId)
-                        || member.getRequest().getReplaces().equals(primaryId));
     }
 
     /** Starts the members that can start, or has the transaction decided if all are held. */
@@ -333,13 +312,12 @@ final class GroupSetup {
         RequestResolver resolver = coordinator.getResolver();
         Reservation reservation = slot.member.reservation;
         try {
-            Attempt primary = slot.primary == null
-                    ? null
-                    : Objects.requireNonNull(slot.primary.local).attempt();
-            Route primaryRoute = primary == null
-                    ? resolver.findPrimaryRoute(reservation)
-                    : new Route(primary.getDomainsList(), primary.getLinksList());
-            slot.setup = new MemberSetup(slot, resolver.createRouteSearch(reservation, primaryRoute, slot.hasBackup));
+            List<Route> primaryRoutes = slot.primaries.stream()
+                    .map(primary -> Objects.requireNonNull(primary.local).attempt())
+                    .map(primary -> new Route(primary.getDomainsList(), primary.getLinksList()))
+                    .toList();
+            slot.setup = new MemberSetup(
+                    slot, resolver.createRouteSearch(reservation, diversity, primaryRoutes, slot.hasBackup));
         } catch (InvalidInputException e) {
             transaction.refuseByOrigin(slot.member, Refusal.Reason.NO_ROUTE, "", String.valueOf(e.getMessage()));
             return;
@@ -352,7 +330,7 @@ final class GroupSetup {
         Attempt attempt = slot.local == null ? null : slot.local.attempt();
         return attempt != null
                 && attempt.getLinksList().contains(linkId)
-                && slot.member.reservation.getPathCount() == 0
+                && !RequestResolver.hasFixedPath(slot.member.reservation)
                 && coordinator
                                 .getState()
                                 .getConfig()
@@ -403,8 +381,6 @@ final class GroupSetup {
     private void moveToFront(Slot slot) {
         slots.remove(slot);
         slots.addFirst(slot);
-        if (slot.primary != null) {
-            moveToFront(slot.primary);
-        }
+        slot.primaries.forEach(this::moveToFront);
     }
 }

@@ -224,6 +224,8 @@ abstract class Negotiation extends Operation {
                         ? getAttemptContext()
                         : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
+                                .setKeepsPrice(
+                                        !reservation.getOriginalRequestId().isEmpty())
                                 .build());
         coordinator.registerAttempt(local, this);
         return addLenders(local);
@@ -261,7 +263,7 @@ abstract class Negotiation extends Operation {
         if (Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
             return true;
         }
-        long maxPriceMicros = Requests.getEffective(reservation).getMaxPriceMicros();
+        long maxPriceMicros = Requests.getPriceTerms(reservation).getMaxPriceMicros();
         // Prices are learned one route at a time, and holds for that would fill the ledgers.
         quotesFirst = true;
         deadline.recordProgress();

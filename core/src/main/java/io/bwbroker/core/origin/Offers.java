@@ -14,7 +14,7 @@ final class Offers {
 
     /** It depends only on logged values, so every leader of the origin reaches the same verdict on an attempt. */
     static boolean isWithinPriceLimit(Reservation reservation, List<Offer> offers) {
-        ReservationRequest request = Requests.getEffective(reservation);
+        ReservationRequest request = Requests.getPriceTerms(reservation);
         return !request.hasMaxPriceMicros() || Billing.sumPrices(offers) <= request.getMaxPriceMicros();
     }
 

@@ -26,7 +26,7 @@ abstract class Operation {
     }
 
     /** Runs {@code listener} when the operation ends, unless {@code call} has been answered. */
-    final void addListener(PendingCalls.PendingCall<?> call, Consumer<Reservation> listener) {
+    final void addListener(PendingCalls.@Nullable PendingCall<?> call, Consumer<Reservation> listener) {
         if (!waiters.isEmpty()) {
             waiters.removeIf(waiter -> !waiter.isWaiting());
         }

@@ -28,9 +28,7 @@ final class Release extends Operation {
 
         @Override
         protected void send() {
-            coordinator
-                    .getParticipant()
-                    .release(local, coordinator.getRelations().createRecord(reservation));
+            coordinator.getParticipant().release(local, coordinator.getFeeds().createRecord(reservation));
         }
 
         @Override

@@ -1,8 +1,14 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
@@ -12,25 +18,39 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationOrBuilder;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
-record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment environment) {
+record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment environment, Feeds feeds) {
+    private static final int MAX_FEED_SIZE = 1024;
     private static final long MAX_PAST_START_S = 15 * 60;
     private static final int MAX_YEARS_AHEAD = 2;
 
-    /** {@code request} is normalized. The path of the result is set if the origin may not choose one. */
+    /** {@code request} is normalized. */
     Reservation resolve(String customer, String requestId, ReservationRequest request) {
+        Reservation reservation = resolveMember(customer, requestId, request);
+        return request.hasDiverseFrom() ? assignBackups(List.of(reservation)).getFirst() : reservation;
+    }
+
+    /** As {@link #resolve}, but a new backup has no feed until {@link #assignBackups}. */
+    Reservation resolveMember(String customer, String requestId, ReservationRequest request) {
         long nowMs = environment.getDomainTimeMs();
         long nowS = nowMs / 1000;
         Reservation.Builder reservation = Reservation.newBuilder()
@@ -52,36 +72,113 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         }
         checkSites(reservation.getSource(), reservation.getDestination());
         checkStart(request.hasExtendedRequestId() ? "extends" : "start", reservation.getStartS(), nowS);
-        if (reservation.getEndS() <= nowS) {
-            throw new InvalidInputException(
-                    "end", "the interval has already ended, at " + Instant.ofEpochSecond(reservation.getEndS()));
-        }
+        checkEnd(reservation.getEndS(), nowS);
         return reservation.build();
     }
 
-    /** Returns the route that {@code reservation} must be diverse from, or null. */
-    @Nullable
-    Route findPrimaryRoute(Reservation reservation) {
-        ReservationRequest request = Requests.getEffective(reservation);
-        if (!request.hasDiverseFrom()) {
-            return null;
+    /** Returns {@code members}, with each new backup in the feed of the reservation or member that it names. */
+    List<Reservation> assignBackups(List<Reservation> members) {
+        Map<String, Reservation> membersById = new LinkedHashMap<>();
+        members.forEach(member -> membersById.put(member.getRequestId(), member));
+        Set<List<String>> joinedLegs = new HashSet<>();
+        for (int depth = 0; depth < Diversity.MAX_BACKUP_DEPTH; depth++) {
+            for (Reservation backup : membersById.values().stream()
+                    .filter(RequestResolver::lacksFeed)
+                    .toList()) {
+                String namedId = backup.getRequest().getDiverseFrom();
+                Reservation sibling = members.size() > 1 ? membersById.get(namedId) : null;
+                Reservation.Builder assigned = backup.toBuilder().setLegId(backup.getRequestId());
+                if (sibling == null) {
+                    FeedState feed =
+                            getGrowingFeed("diverse_from", getConfirmed("diverse_from", backup.getCustomer(), namedId));
+                    String legId = FeedEditor.selectLegId(feed, backup);
+                    assigned.setFeedId(feed.feed().getFeedId());
+                    if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
+                        assigned.setLegId(legId);
+                    }
+                } else if (!lacksFeed(sibling)) {
+                    assigned.setFeedId(Reservations.getFeedId(sibling));
+                }
+                membersById.put(backup.getRequestId(), assigned.build());
+            }
         }
-        Reservation primary = new Relations(state, log)
-                .findSuccessor(getConfirmed("diverse_from", reservation.getCustomer(), request.getDiverseFrom()));
-        checkRelationCount("diverse_from", primary, primary.getBackupsCount());
-        return Relations.getRoute(primary);
+        if (membersById.values().stream().anyMatch(RequestResolver::lacksFeed)) {
+            throw Diversity.createDepthError();
+        }
+        return List.copyOf(membersById.values());
+    }
+
+    /** Returns the feed of the reservation {@code requestId}. {@code unconfirmedKind} is the failure if that is pending or refused. */
+    FeedState getFeed(String customer, String requestId, Reply.Kind unconfirmedKind) {
+        feeds.checkIndexed();
+        Reservation member = feeds.findReservation(customer, requestId);
+        if (member == null) {
+            throw new InvalidInputException(Reply.Kind.NOT_FOUND, "feed_id", "this origin has no feed " + requestId);
+        }
+        if (!Reservations.wasConfirmed(member)) {
+            throw new InvalidInputException(
+                    unconfirmedKind,
+                    "feed_id",
+                    "the request " + requestId + " is not confirmed, so it belongs to no feed");
+        }
+        return feeds.getFeed(member);
+    }
+
+    /** Plans and validates the normalized {@code revision}, whose result is {@code intent}. The members have no request IDs yet. */
+    FeedPlanner.Plan resolveRevision(FeedState feed, FeedRevision revision, FeedIntent intent) {
+        long nowMs = environment.getDomainTimeMs();
+        long nowS = nowMs / 1000;
+        FeedPlanner planner = new FeedPlanner(feed, nowS);
+        if (feed.feed().getReleased() && !revision.getRelease()) {
+            throw new InvalidInputException("feed_id", "the feed " + feed.feed().getFeedId() + " was released");
+        }
+        if (!revision.getRelease() && !Revisions.hasOnlyTerms(revision)) {
+            RequestSyntax.computeDurationS(intent.getStartS(), intent.getEndS());
+            checkEnd(intent.getEndS(), nowS);
+            if (intent.getStartS() != feed.getIntent().getStartS()) {
+                checkStart("start", intent.getStartS(), nowS);
+            } else if (planner.getPlanStartS(intent) < nowS - MAX_PAST_START_S) {
+                throw new InvalidInputException(
+                        "end", "the feed ended more than 15 minutes ago, so it also needs a new start");
+            }
+        }
+        FeedPlanner.Plan plan = planner.planRevision(revision, intent);
+        checkSize(
+                "feed_id",
+                feed.listBooked().size()
+                        - plan.releases().size()
+                        + plan.members().stream()
+                                .filter(member -> !member.getRequest().hasReplaces())
+                                .count());
+        for (Reservation member : plan.members()) {
+            checkSites(member.getSource(), member.getDestination());
+            createRouteSearch(member);
+        }
+        return new FeedPlanner.Plan(
+                intent,
+                plan.members().stream()
+                        .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
+                        .toList(),
+                plan.releases());
+    }
+
+    /** Returns whether the undecided {@code reservation} must take its path. Otherwise that is only the route to try first. */
+    static boolean hasFixedPath(Reservation reservation) {
+        ReservationRequest request = Requests.getEffective(reservation);
+        return request.hasPath() || (request.hasExtendedRequestId() && !reservation.getMayShareLinks());
     }
 
     RouteSearch createRouteSearch(Reservation reservation) {
-        return createRouteSearch(reservation, findPrimaryRoute(reservation), false);
+        return createRouteSearch(reservation, new Diversity(feeds, List.of(reservation), List.of()), List.of(), false);
     }
 
-    /** Validates the path of {@code reservation} and the paths that it must be diverse from. */
-    RouteSearch createRouteSearch(Reservation reservation, @Nullable Route primaryRoute, boolean protectable) {
+    /** Validates the paths that {@code reservation} names. {@code primaryRoutes} are those of {@link Diversity#listPrimaries}. */
+    RouteSearch createRouteSearch(
+            Reservation reservation, Diversity diversity, List<Route> primaryRoutes, boolean protectable) {
         Topology topology = state.getConfig().getTopology();
         ReservationRequest request = Requests.getEffective(reservation);
         String destinationDomain = getSiteDomain("destination", reservation.getDestination());
-        Exclusions exclusions = primaryRoute == null ? Exclusions.NONE : Exclusions.NONE.withRoute(primaryRoute);
+        Exclusions exclusions = Exclusions.NONE;
         if (request.hasDiverseFromPath()) {
             exclusions = exclusions.withRoute(topology.resolveRoute(
                     "diverse_from_path",
@@ -90,38 +187,62 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         }
         Route fixedRoute = null;
         Route firstRoute = null;
-        if (request.hasPath() || request.hasExtendedRequestId()) {
+        if (hasFixedPath(reservation)) {
             String field = request.hasPath() ? "path" : "extends";
-            fixedRoute = topology.resolveRoute(field, state.getDomainId(), reservation.getPathList());
+            fixedRoute = topology.resolveRoute(
+                    field,
+                    state.getDomainId(),
+                    request.hasPath() ? request.getPath().getLinksList() : reservation.getPathList());
             if (!fixedRoute.domains().getLast().equals(destinationDomain)) {
                 throw new InvalidInputException(
                         field,
                         "the path ends in " + fixedRoute.domains().getLast() + ", but the destination is in "
                                 + destinationDomain);
             }
-        } else if (request.hasReplaces()) {
-            Reservation old = getConfirmed("replaces", reservation.getCustomer(), request.getReplaces());
-            exclusions = exclusions.withLinks(old.getDisruptionsList().stream()
-                    .filter(outage -> Disruptions.overlaps(outage, reservation.getStartS(), reservation.getEndS()))
-                    .map(Disruption::getLink)
-                    .toList());
-            firstRoute = Relations.getRoute(old).domains().getLast().equals(destinationDomain)
-                    ? substituteParallelLinks(Relations.getRoute(old), exclusions.links())
-                    : null;
-            for (Reservation backup : new Relations(state, log).listBackups(old)) {
-                if (state.findUndecidedReplacement(backup) == null) {
-                    exclusions = exclusions.withRoute(Relations.getRoute(backup));
-                }
-            }
+        } else if (request.hasReplaces() || reservation.getPathCount() > 0) {
+            Reservation old = feeds.findReservation(reservation.getCustomer(), request.getReplaces());
+            exclusions = exclusions.withLinks(old == null ? List.of() : listFailedLinks(old, reservation));
+            firstRoute = findFirstRoute(
+                    old == null || reservation.getPathCount() > 0 ? reservation.getPathList() : old.getPathList(),
+                    destinationDomain,
+                    exclusions);
         }
-        return new RouteSearch(
+        Exclusions diverse = exclusions;
+        for (Route route : Iterables.concat(primaryRoutes, diversity.listBookedRoutes(reservation))) {
+            diverse = diverse.withRoute(route);
+        }
+        RouteSearch search = new RouteSearch(
                 state,
                 environment,
                 destinationDomain,
                 fixedRoute,
                 firstRoute,
-                exclusions,
+                diverse,
                 protectable || request.getProtectable());
+        if (reservation.getMayShareLinks() && !diverse.equals(exclusions)) {
+            search.setFallbackExclusions(exclusions);
+        }
+        return search;
+    }
+
+    private @Nullable Route findFirstRoute(List<String> path, String destinationDomain, Exclusions exclusions) {
+        try {
+            Route route = state.getConfig().getTopology().resolveRoute("path", state.getDomainId(), path);
+            return route.domains().getLast().equals(destinationDomain)
+                    ? substituteParallelLinks(route, exclusions.links())
+                    : null;
+        } catch (InvalidInputException _) {
+            // A link has left the directory.
+            return null;
+        }
+    }
+
+    /** Returns the links of {@code booked} that are out during a part of {@code planned}. */
+    private static List<String> listFailedLinks(Reservation booked, ReservationOrBuilder planned) {
+        return booked.getDisruptionsList().stream()
+                .filter(outage -> Disruptions.overlaps(outage, planned.getStartS(), planned.getEndS()))
+                .map(Disruption::getLink)
+                .toList();
     }
 
     /** Replaces each of {@code excludedLinks} that has a parallel link. The same domains need no search for a price. */
@@ -154,44 +275,57 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
 
     private void resolveExtension(Reservation.Builder reservation, ReservationRequest request) {
         Reservation base = getConfirmed("extends", reservation.getCustomer(), request.getExtendedRequestId());
-        checkUnreleased("extends", base);
-        Reservation root = new Relations(state, log).findRoot(base);
-        checkRelationCount("extends", root, root.getExtensionsCount());
+        FeedState feed = getGrowingFeed("extends", base);
+        Reservation last = feed.findLast(base.getLegId());
+        // A backup that a move has left behind gets its extra time where the feed is now.
+        long startS = last == null ? feed.getIntent().getEndS() : last.getEndS();
+        if (last == null) {
+            last = Iterables.getLast(feed.listBooked(base.getLegId()), null);
+        }
+        if (last == null
+                || feed.feed().getReleased()
+                || (isReleasedWithoutReplacement(base) && !Reservations.isSettled(base))) {
+            throw createReleasedError("extends", base);
+        }
+        FeedLeg leg = FeedState.getLeg(feed.getIntent(), base.getLegId());
         reservation
-                .setRootRequestId(root.getRequestId())
-                .setSource(base.getSource())
-                .setDestination(base.getDestination())
-                .setMbps(base.getMbps())
-                .addAllPath(base.getPathList());
-        setInterval(
-                reservation,
-                request,
-                root.getExtensionsCount() == 0
-                        ? base.getEndS()
-                        : Math.max(
-                                base.getEndS(),
-                                root.getExtensionsList().getLast().getEndS()));
-        Map<String, String> labels = Requests.getEffective(base).getLabelsMap();
+                .setFeedId(feed.feed().getFeedId())
+                .setLegId(base.getLegId())
+                .setSource(leg.getSource())
+                .setDestination(leg.getDestination())
+                .setMbps(Reservations.isPrimary(base) ? leg.getMbps() : last.getMbps())
+                .addAllPath(last.getPathList());
+        setInterval(reservation, request, startS);
+        reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
+                || !listFailedLinks(last, reservation).isEmpty());
+        Map<String, String> labels =
+                Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap();
         if (request.getLabelsCount() == 0 && !labels.isEmpty()) {
             reservation.setEffectiveRequest(request.toBuilder().putAllLabels(labels));
         }
     }
 
     /** The loser of a race is refused rather than rejected, so a reservation that was replaced passes here. */
-    private void resolveReplacement(Reservation.Builder reservation, ReservationRequest request, long nowS) {
-        Reservation old = getConfirmed("replaces", reservation.getCustomer(), request.getReplaces());
-        if (old.getReplacedBy().isEmpty()) {
-            checkUnreleased("replaces", old);
+    private void resolveReplacement(Reservation.Builder reservation, ReservationRequest sent, long nowS) {
+        Reservation named = getConfirmed("replaces", reservation.getCustomer(), sent.getReplaces());
+        if (isReleasedWithoutReplacement(named)) {
+            throw createReleasedError("replaces", named);
         }
-        checkRelationCount("replaces", old, old.getReplacementCount());
+        feeds.checkIndexed();
+        Reservation old = Objects.requireNonNullElse(feeds.getFeed(named).findPresentVersion(named), named);
+        ReservationRequest request =
+                sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation
-                .setReplacementCount(old.getReplacementCount() + 1)
+                .setRequest(request)
+                .setRequestedReplaces(request.equals(sent) ? "" : sent.getReplaces())
+                .setFeedId(Reservations.getFeedId(old))
+                .setLegId(old.getLegId())
                 .setSource(request.hasSource() ? request.getSource() : old.getSource())
                 .setDestination(request.hasDestination() ? request.getDestination() : old.getDestination())
                 .setMbps(request.hasMbps() ? request.getMbps() : old.getMbps());
         boolean sameSites = reservation.getSource().equals(old.getSource())
                 && reservation.getDestination().equals(old.getDestination());
-        ReservationRequest effective = inheritConstraints(request, Requests.getEffective(old), sameSites);
+        ReservationRequest effective = Requests.inheritConstraints(request, Requests.getEffective(old), sameSites);
         reservation
                 .setEffectiveRequest(effective)
                 .addAllPath(effective.getPath().getLinksList());
@@ -207,31 +341,6 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             // The old reservation has delivered the time until now, and stays charged for it.
             reservation.setStartS(Math.max(reservation.getStartS(), nowS));
         }
-        Reservation root = new Relations(state, log).findRoot(old);
-        if (root != old && reservation.getStartS() >= root.getEndS()) {
-            reservation.setRootRequestId(root.getRequestId());
-        }
-    }
-
-    private static ReservationRequest inheritConstraints(
-            ReservationRequest request, ReservationRequest old, boolean sameSites) {
-        ReservationRequest.Builder effective = request.toBuilder();
-        if (request.getLabelsCount() == 0) {
-            effective.putAllLabels(old.getLabelsMap());
-        }
-        if (!request.hasMaxPriceMicros() && old.hasMaxPriceMicros() && !old.getImplicitPriceLimit()) {
-            effective.setMaxPriceMicros(old.getMaxPriceMicros());
-        }
-        if (!request.hasPath() && old.getPath().getLinksCount() > 0 && sameSites && !request.getReroute()) {
-            effective.setPath(old.getPath());
-        }
-        if (!request.hasDiverseFrom() && old.hasDiverseFrom()) {
-            effective.setDiverseFrom(old.getDiverseFrom());
-        }
-        if (!request.hasDiverseFromPath() && old.hasDiverseFromPath()) {
-            effective.setDiverseFromPath(old.getDiverseFromPath());
-        }
-        return effective.build();
     }
 
     private static void setInterval(Reservation.Builder reservation, ReservationRequest request, long startS) {
@@ -243,19 +352,28 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                                 : RequestSyntax.computeDurationS(startS, request.getEndS())));
     }
 
-    private void checkUnreleased(String field, Reservation other) {
-        if (other.getPhase() != Reservation.Phase.CONFIRMED) {
-            throw new InvalidInputException(
-                    field,
-                    "the reservation " + other.getRequestId()
-                            + (other.getReplacedBy().isEmpty()
-                                    ? " was released"
-                                    : " was replaced by " + other.getReplacedBy()));
+    private static boolean isReleasedWithoutReplacement(Reservation reservation) {
+        return !Reservations.isBooked(reservation)
+                && reservation.getReplacedBy().isEmpty();
+    }
+
+    private static InvalidInputException createReleasedError(String field, Reservation released) {
+        return new InvalidInputException(field, "the reservation " + released.getRequestId() + " was released");
+    }
+
+    private static boolean lacksFeed(Reservation member) {
+        return member.getFeedId().isEmpty() && member.getRequest().hasDiverseFrom();
+    }
+
+    /** Returns the feed of {@code member}, if it has room for another reservation. */
+    private FeedState getGrowingFeed(String field, Reservation member) {
+        feeds.checkIndexed();
+        if (member.getNeverConfirmed()) {
+            throw createReleasedError(field, member);
         }
-        if (!state.getHeader().getRelationsIndexed()) {
-            throw new InvalidInputException(
-                    Reply.Kind.UNAVAILABLE, field, "the stored extensions are being indexed after an upgrade");
-        }
+        FeedState feed = feeds.getFeed(member);
+        checkSize(field, feed.listBooked().size() + 1L);
+        return feed;
     }
 
     private Reservation getConfirmed(String field, String customer, String requestId) {
@@ -294,11 +412,16 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return domain;
     }
 
-    private static void checkRelationCount(String field, Reservation other, int count) {
-        if (count >= Relations.MAX_COUNT) {
+    private static void checkSize(String field, long reservationCount) {
+        if (reservationCount > MAX_FEED_SIZE) {
             throw new InvalidInputException(
-                    field,
-                    Relations.MAX_COUNT + " reservations already refer to " + other.getRequestId() + " in this way");
+                    field, "a feed may have at most " + MAX_FEED_SIZE + " unreleased reservations");
+        }
+    }
+
+    private static void checkEnd(long endS, long nowS) {
+        if (endS <= nowS) {
+            throw new InvalidInputException("end", "the interval has already ended, at " + Instant.ofEpochSecond(endS));
         }
     }
 

@@ -2,14 +2,18 @@ package io.bwbroker.core.origin;
 
 import static io.bwbroker.core.api.InvalidInputException.checkRange;
 
+import com.google.common.primitives.Booleans;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -17,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks of a request that depend on neither time nor state. They throw {@link InvalidInputException}. */
 final class RequestSyntax {
+    private static final int MAX_REROUTE_PERCENT = 10_000;
+    private static final List<String> CLEARABLE_FIELDS = List.of(
+            "path", "backup_source", "backup_destination", "backup_mbps", "max_price_micros", "reroute_percent");
     private static final int MAX_LABEL_COUNT = 16;
     private static final int MAX_LABEL_VALUE_BYTES = 256;
 
     private static final Map<String, String> JSON_NAMES =
-            Map.of("start_s", "start", "end_s", "end", "extended_request_id", "extends");
+            Map.of("start_s", "start", "end_s", "end", "extended_request_id", "extends", "cleared_fields", "clear");
 
     private RequestSyntax() {}
 
@@ -29,6 +36,7 @@ final class RequestSyntax {
     static ReservationRequest normalize(ReservationRequest received) {
         ReservationRequest request = removeEmptyPaths(received);
         checkLabels(request.getLabelsMap());
+        checkRange("reroute_percent", request.getReroutePercent(), 0, MAX_REROUTE_PERCENT);
         if (request.hasExtendedRequestId()) {
             checkExtension(request);
         } else if (request.hasReplaces()) {
@@ -66,6 +74,40 @@ final class RequestSyntax {
             throw new InvalidInputException("alternatives", "is only for POST /v1/quotes");
         }
         return normalize(request);
+    }
+
+    /** As {@link #normalize}, for a revision. */
+    static FeedRevision normalizeRevision(FeedRevision revision) {
+        checkLabels(revision.getLabels().getValuesMap());
+        revision.getAllFields().forEach((field, value) -> {
+            String name = field.getName();
+            switch (name) {
+                case "source", "destination", "backup_source", "backup_destination" ->
+                    Identifiers.checkName(name, (String) value);
+                case "mbps", "backup_mbps" -> checkRange(name, (Long) value, 1, Limits.MAX_MBPS);
+                case "duration_s", "extend_s" -> checkRange(name, (Long) value, 1, Limits.MAX_DURATION_S);
+                case "max_price_micros", "max_total_micros" -> checkRange(name, (Long) value, 0, Long.MAX_VALUE);
+                case "reroute_percent" -> checkRange(name, (Integer) value, 0, MAX_REROUTE_PERCENT);
+                default -> {}
+            }
+            if (revision.getClearedFieldsList().contains(name) || (revision.getRelease() && !name.equals("release"))) {
+                throw new InvalidInputException(
+                        revision.getRelease() ? "release" : "clear",
+                        "cannot be combined with a value of " + JSON_NAMES.getOrDefault(name, name));
+            }
+        });
+        if (!CLEARABLE_FIELDS.containsAll(revision.getClearedFieldsList())) {
+            throw new InvalidInputException("clear", "may name only " + String.join(", ", CLEARABLE_FIELDS));
+        }
+        if (Booleans.countTrue(revision.hasEndS(), revision.hasDurationS(), revision.hasExtendS()) > 1) {
+            throw new InvalidInputException("duration_s", "at most one of duration_s, end and extend_s is allowed");
+        }
+        return revision.hasStartS() && revision.hasEndS()
+                ? revision.toBuilder()
+                        .clearEndS()
+                        .setDurationS(computeDurationS(revision.getStartS(), revision.getEndS()))
+                        .build()
+                : revision;
     }
 
     /** Generated clients send an empty list for a list that was not set. */
@@ -151,8 +193,8 @@ final class RequestSyntax {
         ReservationRequest original = removeEmptyPaths(
                 // As in a replacement, omitted labels mean the existing ones.
                 request.getLabelsCount() == 0
-                        ? existing.getRequest().toBuilder().clearLabels().build()
-                        : existing.getRequest());
+                        ? Requests.getSent(existing).toBuilder().clearLabels().build()
+                        : Requests.getSent(existing));
         if (!original.equals(request)) {
             String names = ReservationRequest.getDescriptor().getFields().stream()
                     .filter(field -> !Objects.equals(getValue(original, field), getValue(request, field)))

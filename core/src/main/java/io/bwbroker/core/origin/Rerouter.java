@@ -1,256 +1,289 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.model.ledger.Requests;
-import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.HealthReport;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.ClockGuard;
-import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.proto.Hop;
-import io.bwbroker.proto.Refusal;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRecord;
+import io.bwbroker.proto.FeedWatch;
+import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Replaces impaired reservations on other paths, the earliest start first. One that stays is released at its end, for its credit. */
+/**
+ * Sweeps the feeds that an outage has touched, the earliest start first. It moves their reservations to other paths, reports the end of
+ * an outage, and releases a reservation that has stayed at its end, for its credit.
+ */
 final class Rerouter {
-    private static final String REQUEST_ID_PREFIX = "reroute-";
-    /** Most tasks of an access link start nothing, so the window does not limit them. */
-    private static final int MAX_TASKS_PER_TURN = 64;
-
+    private static final long PASS_INTERVAL_MS = 2000;
+    /** The feeds in progress. More would delay the customers' setups on the same paths; see journal/feeds.md. */
+    private static final int WINDOW_SIZE = 16;
     /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
     private static final String SHARE_ID = "";
 
-    private static final long BUSY_RETRY_MS = 100;
-    private static final long MIN_RETRY_MS = 1000;
-    private static final long MAX_RETRY_MS = 300_000;
-
-    /** {@code retryMs} is the delay that follows a transient refusal. */
-    private record Task(ByteString key, long startS, long retryMs) {}
-
-    private final DomainState state;
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final ClockGuard clockGuard;
-    private final BrokerEnvironment environment;
     private final Coordinator coordinator;
+    private final Feeds feeds;
     private final BooleanSupplier operating;
-    private final RequestResolver resolver;
-    private final Scheduler.PeriodicCheck startCheck;
-    private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::startS));
-    private final Set<ByteString> runningKeys = new HashSet<>();
-    private final RerouteWindow window = new RerouteWindow();
+    /** A row is empty if its feed is not due. */
+    private final Sweep<Optional<FeedState>> sweep;
+    /** The rest of one page, as it was stored. */
+    private final Deque<FeedState> page = new ArrayDeque<>();
 
-    private boolean continuationScheduled;
+    private final Map<FeedWatch, Long> startTimesMs = new HashMap<>();
+    private RerouteFailures failures = new RerouteFailures();
+    private boolean sweeping;
+    private boolean tickScheduled;
 
-    Rerouter(
-            DomainState state,
-            LeaderLog log,
-            StoreReader reader,
-            Scheduler scheduler,
-            ClockGuard clockGuard,
-            BrokerEnvironment environment,
-            Coordinator coordinator,
-            BooleanSupplier operating) {
-        this.state = state;
-        this.log = log;
-        this.scheduler = scheduler;
+    Rerouter(StoreReader reader, ClockGuard clockGuard, Coordinator coordinator, BooleanSupplier operating) {
+        this.log = reader.log();
+        this.scheduler = reader.scheduler();
         this.clockGuard = clockGuard;
-        this.environment = environment;
         this.coordinator = coordinator;
+        this.feeds = coordinator.getFeeds();
         this.operating = operating;
-        this.resolver = coordinator.getResolver();
-        this.startCheck = scheduler.createPeriodicCheck(this::startTasks);
-        reader.readHistory(
-                history -> history.listRows(Table.IMPAIRED_RESERVATION, Reservation.parser()),
-                reservations ->
-                        reservations.forEach(reservation -> add(Relations.createKey(reservation), reservation)));
+        this.sweep = new Sweep<>(reader, this::createPageReader, this::visitRow);
+        sweep.setCompletionListener(() -> sweeping = false);
+        feeds.setWatchListener(this::scheduleTick);
+        coordinator.addResumeListener(sweep::start);
     }
 
-    void add(ByteString key, Reservation reservation) {
-        addLater(new Task(key, reservation.getStartS(), MIN_RETRY_MS), 0);
-    }
-
-    private void addLater(Task task, long delayMs) {
-        scheduler.schedule(delayMs, () -> {
-            tasks.add(task);
-            startCheck.ensureScheduled();
-        });
-    }
-
-    private boolean startTasks() {
-        for (int count = 0; !continuationScheduled && canStartTask(); count++) {
-            if (count < MAX_TASKS_PER_TURN) {
-                runTask(tasks.remove());
-            } else {
-                continuationScheduled = true;
-                scheduler.schedule(1, () -> {
-                    continuationScheduled = false;
-                    startTasks();
-                });
-            }
-        }
-        return !tasks.isEmpty();
-    }
-
-    private boolean canStartTask() {
-        return !tasks.isEmpty()
-                && runningKeys.size() < window.getSize()
-                && operating.getAsBoolean()
-                && environment.getMajorityTimeMs().isPresent();
-    }
-
-    /** Counts {@code operation} against the window, and runs {@code onEnd} after it. */
-    private void trackOperation(ByteString key, Operation operation, Runnable onEnd) {
-        runningKeys.add(key);
-        operation.addContinuation(() -> scheduler.enqueue(() -> {
-            runningKeys.remove(key);
-            onEnd.run();
-            startTasks();
-            if (runningKeys.isEmpty() && tasks.isEmpty()) {
-                window.resetSize();
-            }
-        }));
-        // One that waits for an unreachable domain must not keep the others waiting.
-        scheduler.schedule(MIN_RETRY_MS, () -> runningKeys.remove(key));
-    }
-
-    private void runTask(Task task) {
-        Reservation reservation = log.findReservation(task.key);
-        if (reservation == null
-                || reservation.getPhase() != Reservation.Phase.CONFIRMED
-                || !Disruptions.affectInterval(
-                        reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS())) {
-            return;
-        }
-        // Clocks that have jumped ahead must not end a feed.
-        long nowS = clockGuard.getPastEndS();
-        List<String> failedLinks = Disruptions.listFailedLinks(reservation, nowS);
-        if (isChanging(reservation)) {
-            addLater(task, BUSY_RETRY_MS);
-        } else if (nowS >= reservation.getEndS()) {
-            trackOperation(
-                    task.key,
-                    coordinator.startRelease(
-                            Release.begin(log, reservation, nowS).build()),
-                    () -> {});
-        } else if (failedLinks.isEmpty() || !reservation.getPathList().containsAll(failedLinks)) {
-            // No path avoids an access link.
-            awaitEnd(task, reservation);
+    /** Acts on a new outage of {@code feed} without waiting for the next pass. */
+    void startReroute(FeedState feed) {
+        if (startTimesMs.size() < WINDOW_SIZE) {
+            startFeed(feed);
         } else {
-            startReplacement(task, reservation);
+            sweep.start();
         }
     }
 
-    /** A primary and its backups are rerouted one at a time, so that each avoids the path that the other ends up on. */
-    private boolean isChanging(Reservation reservation) {
-        Relations relations = coordinator.getRelations();
-        Reservation primary = log.findReservation(StoreKeys.createReservationKey(
-                reservation.getCustomer(), Requests.getEffective(reservation).getDiverseFrom()));
-        return Stream.concat(
-                        Stream.of(
-                                reservation,
-                                relations.findRoot(reservation),
-                                primary == null ? reservation : relations.findSuccessor(primary)),
-                        relations.listBackups(reservation).stream())
-                .map(Relations::createKey)
-                .anyMatch(key -> state.findUndecidedChange(key) != null || isCommitting(key));
-    }
-
-    private boolean isCommitting(ByteString key) {
-        Reservation open = state.findOpenReservation(key);
-        return open != null && open.getPhase() == Reservation.Phase.COMMITTING;
-    }
-
-    private void startReplacement(Task task, Reservation old) {
-        Reservation reservation;
-        RouteSearch search;
-        try {
-            reservation = resolver.resolve(old.getCustomer(), createRequestId(old.getCustomer()), createRequest(old));
-            search = resolver.createRouteSearch(reservation);
-        } catch (InvalidInputException e) {
-            environment.logEvent(
-                    "reroute_failed",
-                    Identifiers.createReservationId(state.getDomainId(), old.getCustomer(), old.getRequestId()),
-                    String.valueOf(e.getMessage()));
-            scheduleRetry(task, old);
-            return;
+    private void scheduleTick() {
+        if (!tickScheduled) {
+            tickScheduled = true;
+            scheduler.schedule(PASS_INTERVAL_MS, this::runTick);
         }
-        RequestQueue.Permit permit = coordinator
-                .getFlowControl()
-                .admitRecordedSetups(
-                        reservation.toBuilder().setCustomer(SHARE_ID).build(), 1);
-        Transaction transaction = coordinator.startTransaction(null, List.of(reservation), permit);
-        Transaction.Member member = transaction.getMembers().getFirst();
-        trackOperation(member.key, member, () -> {
-            // A reroute takes three round trips.
-            window.recordRoundTrip(
-                    (scheduler.getMonotonicMs() - transaction.getStartMs()) / 3,
-                    150,
-                    runningKeys.size(),
-                    permit.getActiveCount() - runningKeys.size());
-            finishReplacement(task, old, member.key);
+    }
+
+    private void runTick() {
+        tickScheduled = false;
+        // A feed that waits for an unreachable domain must not keep the others waiting.
+        startTimesMs.values().removeIf(startMs -> scheduler.getMonotonicMs() - startMs >= PASS_INTERVAL_MS / 2);
+        drainPage();
+        if (sweeping) {
+            scheduleTick();
+        } else {
+            sweep.start();
+        }
+    }
+
+    private Sweep.PageReader<Optional<FeedState>> createPageReader() {
+        sweeping = true;
+        failures = new RerouteFailures();
+        long nowS = feeds.getNowS();
+        return (history, cursor) -> readPage(history, cursor, nowS);
+    }
+
+    private static Page<Optional<FeedState>> readPage(History history, ByteString cursor, long nowS) {
+        Page<FeedWatch> watches = history.listPage(
+                StoreKeys.Table.FEED_WATCH, FeedWatch.parser(), StoreKeys::createWatchKey, cursor, Sweep.PAGE_SIZE);
+        return new Page<>(
+                watches.rows().stream()
+                        .map(watch -> Optional.ofNullable(
+                                watch.getDueS() > nowS
+                                        ? null
+                                        : FeedState.findStored(
+                                                history.view()::get, watch.getCustomer(), watch.getFeedId())))
+                        .toList(),
+                watches.nextCursor());
+    }
+
+    private void visitRow(Optional<FeedState> row) {
+        scheduleTick();
+        row.ifPresent(feed -> {
+            if (page.isEmpty()) {
+                sweep.suspend();
+                scheduler.enqueue(this::drainPage);
+            }
+            page.add(feed);
         });
     }
 
-    private void finishReplacement(Task task, Reservation old, ByteString key) {
-        Reservation replacement = Objects.requireNonNull(log.findReservation(key));
-        Refusal.Reason reason = replacement.getRefusal().getReason();
-        if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
-            scheduleRetry(task, old);
-        } else if (replacement.hasRefusal()) {
-            awaitEnd(task, old);
+    private void drainPage() {
+        while (!page.isEmpty() && startTimesMs.size() < WINDOW_SIZE) {
+            FeedState feed = page.remove();
+            if (page.isEmpty()) {
+                sweep.resume();
+            }
+            if (hasChanged(feed) || !listEnded(feed).isEmpty() || findCandidate(feed, Set.of()) != null) {
+                startFeed(feed);
+            }
         }
     }
 
-    private void scheduleRetry(Task task, Reservation reservation) {
-        addLater(
-                new Task(task.key, task.startS, Math.min(2 * task.retryMs, MAX_RETRY_MS)),
-                Math.min(task.retryMs, getRemainingMs(reservation)));
+    private void startFeed(FeedState feed) {
+        FeedWatch watch = feed.feed().getWatch().toBuilder().clearDueS().build();
+        if (operating.getAsBoolean()
+                && feeds.isIndexed()
+                && coordinator.getEnvironment().getMajorityTimeMs().isPresent()
+                && startTimesMs.putIfAbsent(watch, scheduler.getMonotonicMs()) == null) {
+            feeds.prefetch(watch.getCustomer(), List.of(watch.getFeedId()), () -> continueFeed(watch, new HashSet<>()));
+        }
     }
 
-    private void awaitEnd(Task task, Reservation reservation) {
-        addLater(task, getRemainingMs(reservation));
+    /** Reroutes one reservation at a time, so that each avoids the paths that the others end up on. */
+    private void continueFeed(FeedWatch watch, Set<String> triedIds) {
+        FeedState feed = findUnlocked(watch);
+        Reservation old = feed == null ? null : findCandidate(feed, triedIds);
+        if (feed == null || old == null) {
+            finishFeed(watch, feed);
+            return;
+        }
+        triedIds.add(old.getRequestId());
+        Runnable next = () -> scheduler.enqueue(() -> continueFeed(watch, triedIds));
+        Reservation reroute = planReroute(feed, old);
+        if (!feed.feed().getRefusedReroutesList().contains(old.getRequestId())) {
+            startTransaction(feed, old, reroute, next);
+            return;
+        }
+        // The first refusal has told the customer why. A quote stores none.
+        RequestQueue.Permit permit = createPermit(reroute);
+        Quote quote;
+        try {
+            quote = new Quote(coordinator, reroute, coordinator.getResolver().createRouteSearch(reroute), permit);
+        } catch (InvalidInputException _) {
+            // A site has left the directory, which the stored refusal says.
+            permit.release();
+            next.run();
+            return;
+        }
+        quote.addListener(null, result -> {
+            permit.release();
+            FeedState current = findUnlocked(watch);
+            if (result.hasRefusal()) {
+                failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
+            } else if (current != null
+                    && new FeedPlanner(current, feeds.getNowS())
+                            .listRerouteCandidates()
+                            .contains(old)) {
+                startTransaction(
+                        current,
+                        old,
+                        planReroute(current, old).toBuilder()
+                                .clearPath()
+                                .addAllPath(result.getPathList())
+                                .build(),
+                        next);
+                return;
+            }
+            next.run();
+        });
+        coordinator.startNegotiation(quote);
     }
 
-    private long getRemainingMs(Reservation reservation) {
-        return Math.max(BUSY_RETRY_MS, (reservation.getEndS() - clockGuard.getPastEndS()) * 1000);
+    private void startTransaction(FeedState feed, Reservation old, Reservation reroute, Runnable next) {
+        coordinator
+                .startTransaction(null, List.of(reroute), createPermit(reroute))
+                .getMembers()
+                .getFirst()
+                .addListener(null, result -> {
+                    if (result.hasRefusal()) {
+                        failures.addFailure(
+                                new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
+                        Feed.Builder refused =
+                                feeds.getFeed(old).feed().toBuilder().addRefusedReroutes(old.getRequestId());
+                        log.append(LogRecord.newBuilder()
+                                .setFeed(FeedRecord.newBuilder().setFeed(refused)));
+                    }
+                    next.run();
+                });
     }
 
-    /** The new total and what stays charged of {@code old} together stay within its price limit, or else its total. */
-    private ReservationRequest createRequest(Reservation old) {
-        ReservationRequest oldRequest = Requests.getEffective(old);
-        long creditMicros = Release.begin(log, old, environment.getDomainTimeMs() / 1000).getHopsList().stream()
-                .mapToLong(Hop::getCreditMicros)
-                .sum();
-        long limitMicros = oldRequest.hasMaxPriceMicros() ? oldRequest.getMaxPriceMicros() : old.getTotalMicros();
-        return ReservationRequest.newBuilder()
-                .setReplaces(old.getRequestId())
-                .setReroute(true)
-                .setMaxPriceMicros(limitMicros - old.getTotalMicros() + creditMicros)
-                .setImplicitPriceLimit(!oldRequest.hasMaxPriceMicros() || oldRequest.getImplicitPriceLimit())
-                .build();
+    private void finishFeed(FeedWatch watch, @Nullable FeedState feed) {
+        if (feed != null) {
+            if (hasChanged(feed)) {
+                log.append(feeds.createRecord(
+                                feed,
+                                Event.newBuilder().setCause("outage_ended").build()))
+                        .markAwaited();
+            }
+            listEnded(feed)
+                    .forEach(ended -> coordinator.startRelease(
+                            Release.begin(log, ended, clockGuard.getPastEndS()).build()));
+        }
+        startTimesMs.remove(watch);
+        scheduler.enqueue(this::drainPage);
     }
 
-    private String createRequestId(String customer) {
-        String requestId = REQUEST_ID_PREFIX + coordinator.takeSequence();
-        return log.findReservation(StoreKeys.createReservationKey(customer, requestId)) == null
-                ? requestId
-                : createRequestId(customer);
+    /** Returns null while a transaction changes the feed. The next pass visits it again. */
+    private @Nullable FeedState findUnlocked(FeedWatch watch) {
+        return coordinator
+                                .getState()
+                                .findUndecidedChange(StoreKeys.createFeedKey(watch.getCustomer(), watch.getFeedId()))
+                        == null
+                ? FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId())
+                : null;
+    }
+
+    private @Nullable Reservation findCandidate(FeedState feed, Set<String> triedIds) {
+        FeedPlanner planner = new FeedPlanner(feed, feeds.getNowS());
+        return planner.listRerouteCandidates().stream()
+                .filter(old -> !triedIds.contains(old.getRequestId())
+                        && coordinator.getState().findUndecidedReplacement(old) == null
+                        && !failures.mustFail(planner, old))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean hasChanged(FeedState feed) {
+        return !HealthReport.createRecord(feed, Event.getDefaultInstance(), feeds.getNowS())
+                .getFeed()
+                .equals(feed.feed());
+    }
+
+    /** Clocks that have jumped ahead must not end a reservation. */
+    private List<Reservation> listEnded(FeedState feed) {
+        return feed.listBooked().stream()
+                .filter(booked -> Reservations.isDisrupted(booked) && booked.getEndS() <= clockGuard.getPastEndS())
+                .toList();
+    }
+
+    private Reservation planReroute(FeedState feed, Reservation old) {
+        // The second can change after old was found to be live.
+        long nowMs = Math.min(coordinator.getEnvironment().getDomainTimeMs(), old.getEndS() * 1000 - 1);
+        long creditMicros = Reservations.sumCreditsMicros(Release.begin(log, old, nowMs / 1000));
+        return new FeedPlanner(feed, nowMs / 1000)
+                .planReroute(old, creditMicros).toBuilder()
+                        .setRequestId(coordinator.createRequestId(old.getCustomer(), "reroute-"))
+                        .setArrivalMs(nowMs)
+                        .build();
+    }
+
+    private RequestQueue.Permit createPermit(Reservation reroute) {
+        return coordinator
+                .getFlowControl()
+                .admitRecordedSetups(reroute.toBuilder().setCustomer(SHARE_ID).build(), 1);
     }
 }

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.proto.CommitReceipt;
@@ -78,7 +79,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .setReplacedBy(replacementId.isEmpty() ? reservation.getReplacedBy() : replacementId)
                     .build();
         }
-        return coordinator.getRelations().createRecord(reservation);
+        return coordinator.getFeeds().createRecord(reservation);
     }
 
     /** The replacement {@code local} does not fit yet, but {@code hold} has released the old segment, which its reservation must show. */
@@ -86,7 +87,9 @@ public record ReservationRebuilder(Coordinator coordinator) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), local.getDomain());
         Reservation reservation = findReservation(old, old.attempt().getRequestId());
         Segment segment = coordinator.getLog().findSegment(old.key());
-        if (reservation != null && segment != null && Relations.isBooked(reservation)) {
+        if (reservation != null
+                && segment != null
+                && (reservation.getPhase() == Reservation.Phase.COMMITTING || Reservations.isBooked(reservation))) {
             coordinator
                     .getLog()
                     .append(createRecord(

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -30,7 +31,7 @@ final class Resumer {
         this.sweep = new Sweep<>(
                 reader,
                 () -> Resumer::readPage,
-                row -> resumeDecided(Objects.requireNonNull(log.findReservation(Relations.createKey(row)))));
+                row -> resumeDecided(Objects.requireNonNull(log.findReservation(Reservations.createKey(row)))));
     }
 
     /** Returns the sweep over the reservations that are not in memory. */
@@ -50,7 +51,7 @@ final class Resumer {
         for (Reservation reservation : List.copyOf(coordinator.getState().getOpenReservations())) {
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
                 resumeDecided(reservation);
-            } else if (admitting && coordinator.findMember(Relations.createKey(reservation)) == null) {
+            } else if (admitting && coordinator.findMember(Reservations.createKey(reservation)) == null) {
                 resumeUndecided(reservation, attemptsByKey);
             }
         }
@@ -62,7 +63,7 @@ final class Resumer {
         if (reservation.getPhase() == Reservation.Phase.RELEASING) {
             coordinator.startRelease(reservation, /* inherited= */ true);
         } else if (reservation.getPhase() == Reservation.Phase.COMMITTING
-                && coordinator.findMember(Relations.createKey(reservation)) == null) {
+                && coordinator.findMember(Reservations.createKey(reservation)) == null) {
             createTransaction(reservation).inheritDecision();
         }
     }
@@ -96,13 +97,17 @@ final class Resumer {
                         .flatMap(id -> Stream.ofNullable(
                                 log.findReservation(StoreKeys.createReservationKey(group.getCustomer(), id))))
                         .filter(member -> member.getPhase() == reservation.getPhase()
-                                && coordinator.findMember(Relations.createKey(member)) == null)
+                                && coordinator.findMember(Reservations.createKey(member)) == null)
                         .toList());
     }
 
     private static Page<Reservation> readPage(History history, ByteString cursor) {
         Table table = Table.UNACKNOWLEDGED_RESERVATION;
         return history.listPage(
-                table, Reservation.parser(), row -> table.createKey(Relations.createKey(row)), cursor, Sweep.PAGE_SIZE);
+                table,
+                Reservation.parser(),
+                row -> table.createKey(Reservations.createKey(row)),
+                cursor,
+                Sweep.PAGE_SIZE);
     }
 }

@@ -44,7 +44,10 @@ final class RouteSearch {
     /** The route of the replaced reservation, on which its capacity and its setup fees count. */
     private final @Nullable Route firstRoute;
 
-    private final Exclusions initialExclusions;
+    private Exclusions initialExclusions;
+    /** What to avoid instead, once no route that avoids {@code initialExclusions} is left. */
+    private @Nullable Exclusions fallbackExclusions;
+
     private final List<Exclusions.Border> unreachableBorders = new ArrayList<>();
     /** Created on first use, because most requests take their first route. */
     private @Nullable RouteKnowledge knowledge;
@@ -75,8 +78,24 @@ final class RouteSearch {
         this.protectable = protectable && !destinationDomain.equals(state.getDomainId());
     }
 
+    void setFallbackExclusions(Exclusions exclusions) {
+        fallbackExclusions = exclusions;
+    }
+
     /** {@code preferred} breaks ties between routes of equal length. */
     Selection selectRoute(Predicate<Route> preferred) {
+        Selection selection = selectAllowedRoute(preferred);
+        if (fallbackExclusions == null || selection instanceof Candidate) {
+            return selection;
+        }
+        initialExclusions = fallbackExclusions;
+        fallbackExclusions = null;
+        knowledge = null;
+        refusalCount = 0;
+        return selectAllowedRoute(preferred);
+    }
+
+    private Selection selectAllowedRoute(Predicate<Route> preferred) {
         if (fixedRoute != null) {
             return selectFixedRoute(fixedRoute);
         }

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
@@ -65,7 +66,7 @@ final class Supersessions {
                 && !replacement.getAttempt().isEmpty()
                 && !entriesByAttempt.containsKey(replacement.getAttempt())) {
             Supersession entry =
-                    new Supersession(coordinator.parseAttempt(replacement), Relations.createKey(releasing));
+                    new Supersession(coordinator.parseAttempt(replacement), Reservations.createKey(releasing));
             entriesByAttempt.put(replacement.getAttempt(), entry);
             coordinator.getScheduler().getOutbox().add(entry);
         }

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Refusal;
@@ -38,7 +39,7 @@ record TerminationRecorder(Coordinator coordinator) {
     /** A plain termination waits for the confirmation. Another domain's write-off of a hold arrives as that domain's vote. */
     private void writeOffTransaction(LocalAttempt local, Reservation reservation, Disruption termination) {
         coordinator.getResumer().resumeDecided(reservation);
-        Transaction.Member member = coordinator.findMember(Relations.createKey(reservation));
+        Transaction.Member member = coordinator.findMember(Reservations.createKey(reservation));
         boolean ends = reservation.getPhase() == Reservation.Phase.COMMITTING
                 || (termination.getDomain().equals(local.getDomain())
                         && coordinator.getParticipant().findHold(local) != null);
@@ -79,6 +80,6 @@ record TerminationRecorder(Coordinator coordinator) {
     }
 
     private Reservation getCurrent(Reservation earlier) {
-        return Objects.requireNonNull(coordinator.getLog().findReservation(Relations.createKey(earlier)));
+        return Objects.requireNonNull(coordinator.getLog().findReservation(Reservations.createKey(earlier)));
     }
 }

@@ -1,16 +1,18 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
@@ -20,11 +22,9 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class Transaction {
         private @Nullable OpenSignal signal;
 
         private Member(Reservation reservation) {
-            this.key = Relations.createKey(reservation);
+            this.key = Reservations.createKey(reservation);
             this.reservation = reservation;
         }
 
@@ -156,7 +156,7 @@ final class Transaction {
     void negotiate(RequestQueue.Permit newPermit) {
         permit = newPermit;
         if (group != null) {
-            GroupSetup setup = new GroupSetup(coordinator, this, newPermit);
+            GroupSetup setup = new GroupSetup(coordinator, this, group.getReleasedRequestIdsList(), newPermit);
             abortAction = setup::abortHolds;
             setup.advance();
             return;
@@ -245,6 +245,9 @@ final class Transaction {
                         "the group needs " + byteCount + " bytes in one log entry; split it");
                 return;
             }
+            if (refuseIfAboveTotal(group)) {
+                return;
+            }
             log.appendAtomically(() -> {
                 log.append(LogRecord.newBuilder().setGroup(decided));
                 members.forEach(this::appendDecision);
@@ -259,6 +262,28 @@ final class Transaction {
         }
     }
 
+    private boolean refuseIfAboveTotal(Group revisions) {
+        for (FeedChange change : revisions.getChangesList()) {
+            List<Member> revised = members.stream()
+                    .filter(member -> member.reservation.getFeedId().equals(change.getFeedId()))
+                    .toList();
+            long totalMicros = revised.stream()
+                    .mapToLong(member -> getVote(member).accepted.getTotalMicros())
+                    .reduce(0, LongMath::saturatedAdd);
+            if (change.getRevision().hasMaxTotalMicros()
+                    && totalMicros > change.getRevision().getMaxTotalMicros()) {
+                refuseByOrigin(
+                        revised.getFirst(),
+                        Refusal.Reason.PRICE,
+                        "",
+                        "total_micros=" + totalMicros + " exceeds max_total_micros="
+                                + change.getRevision().getMaxTotalMicros());
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void appendDecision(Member member) {
         Vote vote = getVote(member);
         member.reservation = vote.accepted
@@ -271,21 +296,15 @@ final class Transaction {
         member.openSignal(vote.local, Signal.Type.COMMIT);
     }
 
-    /** Returns a bound for the entry of the decision, and for that of the confirmation. */
+    /** Returns a bound for the entry of the decision. */
     private long estimateEntryBytes(Group decided) {
         // Each receipt lists the sequences, as offsets of at most 4 bytes.
         long byteCount = decided.getSerializedSize() + 4L * decided.getDecidedSequencesCount() * members.size();
         for (Member member : members) {
             Vote vote = getVote(member);
-            Reservation confirmed =
-                    vote.accepted.clone().setPhase(Phase.CONFIRMED).build();
+
             // The commit record repeats the offers, and its receipt the request.
-            byteCount += 2L
-                            * coordinator
-                                    .getRelations()
-                                    .createRecord(confirmed)
-                                    .build()
-                                    .getSerializedSize()
+            byteCount += 2L * vote.accepted.build().getSerializedSize()
                     + 2L * vote.local.key().size()
                     + vote.offers.stream().mapToInt(Offer::getSerializedSize).sum();
         }
@@ -295,7 +314,7 @@ final class Transaction {
     private void confirm() {
         Member first = members.getFirst();
         if (group == null
-                && !Relations.isRelated(first.reservation)
+                && !Feeds.isChange(first.reservation)
                 && coordinator.getState().findOpenReservation(first.key) != null) {
             first.reservation = getCurrent(first).setPhase(Phase.CONFIRMED).build();
             log.append(RecordCodec.encodeCompletion(first.key));
@@ -304,35 +323,16 @@ final class Transaction {
             return;
         }
         log.appendAtomically(() -> {
-            // A root is confirmed before the extensions that it lists.
-            members.stream()
-                    .sorted(Comparator.comparing(
-                            member -> !member.reservation.getRootRequestId().isEmpty()))
-                    .forEach(member -> log.append(coordinator
-                            .getRelations()
-                            .createRecord(
-                                    getCurrent(member).setPhase(Phase.CONFIRMED).build())
-                            .setConfirmation(true)));
+            List<Reservation> releasing = coordinator
+                    .getFeeds()
+                    .appendConfirmation(
+                            Objects.requireNonNullElse(group, Group.getDefaultInstance()),
+                            members.stream()
+                                    .map(member -> getCurrent(member).build())
+                                    .toList());
             members.forEach(member -> member.reservation = getCurrent(member).build());
-            finishAfterReleases(listReleasedReservations());
+            finishAfterReleases(releasing);
         });
-    }
-
-    /** Returns those that the members replace and that the group names, as {@code RELEASING}, unless they are released. */
-    private List<Reservation> listReleasedReservations() {
-        String customer = members.getFirst().reservation.getCustomer();
-        long nowS = coordinator.getEnvironment().getDomainTimeMs() / 1000;
-        return Stream.concat(
-                        members.stream()
-                                .map(member -> member.reservation.getRequest().getReplaces())
-                                .filter(id -> !id.isEmpty()),
-                        group == null ? Stream.empty() : group.getReleasedRequestIdsList().stream())
-                .flatMap(id -> Stream.ofNullable(log.findReservation(StoreKeys.createReservationKey(customer, id))))
-                .map(old -> old.getPhase() == Phase.CONFIRMED
-                        ? Release.begin(log, old, nowS).build()
-                        : old)
-                .filter(old -> old.getPhase() == Phase.RELEASING)
-                .toList();
     }
 
     /** Ends the transaction without an outcome, because {@code cause} crosses a border that is written off. */

@@ -17,6 +17,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
@@ -137,10 +138,13 @@ record Admitter(
 
     private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {
         Allocation allocation = verdict.allocation();
+        Offer offer = local.context().getKeepsPrice()
+                ? state.getConfig().getAdmission().keepOldPrice(verdict.offer(), allocation, old)
+                : verdict.offer();
         Replacement.Builder replacement = Billing.computeReplacement(
                 old,
                 allocation,
-                verdict.offer(),
+                offer,
                 clockGuard.boundEventTimeS(local.attempt().getArrivalMs() / 1000));
         if (Disruptions.affectInterval(
                 local.context().getDisruptionsList(),
@@ -151,7 +155,7 @@ record Admitter(
         }
         return new Verdict.Admissible(
                 verdict.load(),
-                OfferList.copyOf(List.of(verdict.offer().toBuilder()
+                OfferList.copyOf(List.of(offer.toBuilder()
                         .setCarriedMicros(replacement.getCarriedMicros())
                         .build())),
                 verdict.contended(),

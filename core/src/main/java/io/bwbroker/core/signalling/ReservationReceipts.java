@@ -36,6 +36,7 @@ public final class ReservationReceipts {
                 .clearExtensions()
                 .clearBackups()
                 .clearLeftBehind()
+                .clearLockedFeedIds()
                 .clearArrivalMs()
                 .clearAttempt()
                 .build();

@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
@@ -66,20 +67,39 @@ public final class EventTable {
             Reservation reservation, boolean impaired, StateHeader.Builder header, Transaction transaction) {
         Event.Type type = impaired ? Event.Type.IMPAIRED : getType(reservation);
         if (transaction.getTimeMs() != 0 && type != Event.Type.TYPE_UNSPECIFIED) {
-            String customer = reservation.getCustomer();
-            long previousSeq = getLastSeq(customer, header);
-            long seq = getNextSeq(customer, header);
-            Event details =
-                    Event.newBuilder().setRequestId(reservation.getRequestId()).build();
-            transaction.addLedgerChange(
-                    new LedgerChange.Published(customer, seq, type, transaction.getTimeMs(), details));
-            listener.accept(customer);
-            lastSeqsByCustomer.put(customer, seq);
-            transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
-            transaction.put(
-                    Table.EVENT_CURSOR.createKey(reservation.getCustomerBytes()),
-                    EventCursor.newBuilder().setFeed(customer).setLastSeq(seq).build());
+            Event.Builder event = Event.newBuilder()
+                    .setType(type)
+                    .setRequestId(reservation.getRequestId())
+                    .setFeedId(reservation.getFeedId());
+            if (impaired) {
+                Disruptions.setCause(event, reservation.getDisruptionsList().getLast());
+            } else if (type == Event.Type.TERMINATED) {
+                reservation.getDisruptionsList().stream()
+                        .filter(Disruptions::isTermination)
+                        .forEach(termination -> Disruptions.setCause(event, termination));
+            } else if (reservation.getRequest().getReroute() && reservation.getPhase() != Reservation.Phase.RELEASED) {
+                event.setCause("reroute");
+            }
+            addCustomerEvent(reservation.getCustomer(), event, header, transaction);
         }
+    }
+
+    /** Gives {@code content} its seq and time. */
+    void addCustomerEvent(String customer, Event.Builder content, StateHeader.Builder header, Transaction transaction) {
+        long previousSeq = getLastSeq(customer, header);
+        long seq = getNextSeq(customer, header);
+        transaction.addLedgerChange(new LedgerChange.Published(
+                customer,
+                seq,
+                content.getType(),
+                transaction.getTimeMs(),
+                content.clearType().build()));
+        listener.accept(customer);
+        lastSeqsByCustomer.put(customer, seq);
+        transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
+        transaction.put(
+                Table.EVENT_CURSOR.createKey(ByteString.copyFromUtf8(customer)),
+                EventCursor.newBuilder().setFeed(customer).setLastSeq(seq).build());
     }
 
     private long getNextSeq(String feed, StateHeader.Builder header) {

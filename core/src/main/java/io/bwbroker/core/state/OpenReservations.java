@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenReservations {
     private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
-    /** For each reservation, the keys of the open requests that change it or its chain. Only a group has several. */
+    /** For each feed or reservation, the keys of the open requests that change it. Only a group has several. */
     private final SetMultimap<ByteString, ByteString> undecidedChanges = LinkedHashMultimap.create();
 
     private final KeyValueView store;
@@ -33,16 +33,20 @@ public final class OpenReservations {
         this.store = store;
     }
 
-    /** Returns the keys of the reservations that no other request may change while {@code reservation} is open. */
+    /** Returns the keys of the feeds, and of the replaced reservation, that no other request may change while {@code reservation} is open. */
     public static List<ByteString> listChangedKeys(Reservation reservation) {
         ReservationRequest request = reservation.getRequest();
-        if (!request.hasReplaces() && !request.hasExtendedRequestId()) {
+        if (reservation.getFeedId().isEmpty() && !request.hasReplaces() && reservation.getLockedFeedIdsCount() == 0) {
             return List.of();
         }
-        return Stream.of(request.getReplaces(), request.getExtendedRequestId(), reservation.getRootRequestId())
-                .filter(requestId -> !requestId.isEmpty())
-                .distinct()
-                .map(requestId -> StoreKeys.createReservationKey(reservation.getCustomer(), requestId))
+        String customer = reservation.getCustomer();
+        return Stream.concat(
+                        Stream.concat(Stream.of(reservation.getFeedId()), reservation.getLockedFeedIdsList().stream())
+                                .filter(feedId -> !feedId.isEmpty())
+                                .map(feedId -> StoreKeys.createFeedKey(customer, feedId)),
+                        request.hasReplaces()
+                                ? Stream.of(StoreKeys.createReservationKey(customer, request.getReplaces()))
+                                : Stream.empty())
                 .toList();
     }
 
@@ -130,12 +134,7 @@ public final class OpenReservations {
             transaction.putFinal(key, reservation);
         }
         if (reservation.getDisruptionsCount() > 0) {
-            ByteString impairedKey = Table.IMPAIRED_RESERVATION.createKey(key);
-            if (reservation.getPhase() == Reservation.Phase.CONFIRMED) {
-                transaction.put(impairedKey, reservation);
-            } else {
-                transaction.delete(impairedKey);
-            }
+            transaction.delete(Table.IMPAIRED_RESERVATION.createKey(key));
         }
         return previous != null;
     }

@@ -13,6 +13,8 @@ import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
@@ -60,7 +62,7 @@ record RecordApplier(
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
-            case RELATIONS_INDEXED -> header.setRelationsIndexed(true);
+            case FEEDS_INDEXED -> header.setFeedsIndexed(true);
             case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
@@ -80,7 +82,7 @@ record RecordApplier(
                 transaction.put(
                         Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
                         record.getTermination());
-            case IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
+            case RELATIONS_INDEXED, IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
         }
         if (record.getConfirmation()) {
             record.getRelatedReservationsList().stream()
@@ -105,6 +107,21 @@ record RecordApplier(
         for (int i = 0; i < record.getRelatedReservationsCount(); i++) {
             openReservations.put(record.getRelatedReservations(i), false, transaction);
         }
+        if (record.hasFeed()) {
+            applyFeed(record.getFeed(), transaction);
+        }
+    }
+
+    private void applyFeed(FeedRecord record, Transaction transaction) {
+        Feed feed = record.getFeed();
+        transaction.putFinal(StoreKeys.createFeedKey(feed.getCustomer(), feed.getFeedId()), feed);
+        if (feed.getWatch().hasDueS()) {
+            transaction.put(StoreKeys.createWatchKey(feed.getWatch()), feed.getWatch());
+        } else if (feed.hasWatch()) {
+            transaction.delete(StoreKeys.createWatchKey(feed.getWatch()));
+        }
+        record.getEventsList()
+                .forEach(event -> events.addCustomerEvent(feed.getCustomer(), event.toBuilder(), header, transaction));
     }
 
     private void applyHold(LoggedHold hold, Transaction transaction) {
@@ -216,6 +233,7 @@ record RecordApplier(
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {
         header.setFormatVersion(DomainState.FORMAT_VERSION)
+                .setFeedsIndexed(bootstrap.getFeedsIndexed())
                 .setMacKeyHigh(bootstrap.getMacKeyHigh())
                 .setMacKeyLow(bootstrap.getMacKeyLow());
         state.putConfig(bootstrap.getConfig(), transaction);

@@ -69,6 +69,15 @@ public final class Sweep<T> {
         }
     }
 
+    /** Reads no further page until {@link #resume}, for a visitor whose work outlasts its call. */
+    public void suspend() {
+        countEntries(1, PAGE_SIZE);
+    }
+
+    public void resume() {
+        countEntries(-1, -PAGE_SIZE);
+    }
+
     /** Visits no more rows. */
     public void cancel() {
         cancelled = true;

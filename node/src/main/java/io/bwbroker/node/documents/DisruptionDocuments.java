@@ -83,6 +83,10 @@ public final class DisruptionDocuments {
             RecordDocuments.writeAllocation(json, event.getAllocation());
         } else {
             json.writeStringField("request_id", event.getRequestId());
+            json.writeStringField("feed_id", event.getFeedId().isEmpty() ? event.getRequestId() : event.getFeedId());
+            Json.writeUnlessEmpty(json, "cause", event.getCause());
+            Json.writeUnlessEmpty(json, "domain", event.getDomain());
+            Json.writeUnlessEmpty(json, "link", event.getLink());
         }
     }
 }

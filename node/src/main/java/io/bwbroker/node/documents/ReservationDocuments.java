@@ -2,7 +2,9 @@ package io.bwbroker.node.documents;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.node.json.Timestamps;
@@ -16,6 +18,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,9 +58,7 @@ public final class ReservationDocuments {
     }
 
     private static boolean isImpaired(Reservation reservation, long nowS) {
-        return reservation.getPhase() == Phase.CONFIRMED
-                && reservation.getDisruptionsCount() > 0
-                && !Disruptions.listFailedLinks(reservation, nowS).isEmpty();
+        return Reservations.isBooked(reservation) && Reservations.isImpaired(reservation, nowS);
     }
 
     public static String getReasonName(Refusal.Reason reason) {
@@ -78,7 +79,7 @@ public final class ReservationDocuments {
         }
         writeNegotiation(json, reservation);
         if (reservation.getPhase() == Phase.RELEASING || reservation.getPhase() == Phase.RELEASED) {
-            writeCredits(json, reservation);
+            writeCredits(json, List.of(reservation));
         }
         if (reservation.getPhase() == Phase.RELEASED) {
             Json.writeTime(json, "released_at", reservation.getReleasedAtS());
@@ -88,13 +89,13 @@ public final class ReservationDocuments {
         Json.writeUnlessEmpty(json, "diverse_from", request.getDiverseFrom());
         Json.writeUnlessEmpty(json, "replaces", request.getReplaces());
         Json.writeUnlessEmpty(json, "replaced_by", reservation.getReplacedBy());
-        Json.writeUnlessEmpty(json, "group_id", reservation.getGroupId());
+        if (!Revisions.isRevisionId(reservation.getGroupId())) {
+            Json.writeUnlessEmpty(json, "group_id", reservation.getGroupId());
+        }
+        json.writeStringField("feed_id", Reservations.getFeedId(reservation));
+        writeRole(json, reservation);
         if (request.getLabelsCount() > 0) {
-            json.writeObjectFieldStart("labels");
-            for (Map.Entry<String, String> label : new TreeMap<>(request.getLabelsMap()).entrySet()) {
-                json.writeStringField(label.getKey(), label.getValue());
-            }
-            json.writeEndObject();
+            writeLabels(json, request.getLabelsMap());
         }
         if (reservation.getLeftBehindCount() > 0) {
             Json.writeStrings(json, "left_behind", reservation.getLeftBehindList());
@@ -118,6 +119,18 @@ public final class ReservationDocuments {
                     json, "disruptions", reservation.getDisruptionsList(), DisruptionDocuments::writeDisruption);
         }
         Json.writeTimeMs(json, "created_at", reservation.getArrivalMs());
+    }
+
+    static void writeRole(JsonGenerator json, Reservation reservation) throws IOException {
+        json.writeStringField("role", Reservations.isPrimary(reservation) ? "primary" : "backup");
+    }
+
+    static void writeLabels(JsonGenerator json, Map<String, String> labels) throws IOException {
+        json.writeObjectFieldStart("labels");
+        for (Map.Entry<String, String> label : new TreeMap<>(labels).entrySet()) {
+            json.writeStringField(label.getKey(), label.getValue());
+        }
+        json.writeEndObject();
     }
 
     public static void writeQuote(JsonGenerator json, Reservation quote) throws IOException {
@@ -152,12 +165,24 @@ public final class ReservationDocuments {
 
     public static void writeGroup(JsonGenerator json, String origin, GroupStatus group, long nowS) throws IOException {
         json.writeStringField("group_id", group.getGroupId());
-        json.writeStringField("outcome", getOutcome(group));
+        writeOutcome(json, origin, group);
         Json.writeObjects(
                 json,
                 "reservations",
                 group.getReservationsList(),
                 (_, member) -> writeReservation(json, origin, member, nowS));
+        if (group.getFeedsCount() > 0) {
+            Json.writeObjects(
+                    json,
+                    "feeds",
+                    group.getFeedsList(),
+                    (_, feed) -> FeedDocuments.writeFeed(json, origin, new FeedState(feed), nowS));
+        }
+    }
+
+    static void writeOutcome(JsonGenerator json, String origin, GroupStatus group) throws IOException {
+        json.writeStringField("outcome", getOutcome(group));
+        json.writeNumberField("cost_micros", group.getCostMicros());
         for (Reservation member : group.getReservationsList()) {
             Refusal refusal = member.getRefusal();
             if (member.hasRefusal()
@@ -165,6 +190,7 @@ public final class ReservationDocuments {
                             && refusal.getRule().equals(Limits.GROUP_RULE)
                             && refusal.getDomain().equals(origin))) {
                 json.writeStringField("refused_request_id", member.getRequestId());
+                json.writeStringField("refused_feed_id", Reservations.getFeedId(member));
                 json.writeFieldName("refusal");
                 Json.writeObject(json, refusal, ReservationDocuments::writeRefusal);
                 return;
@@ -172,16 +198,18 @@ public final class ReservationDocuments {
         }
     }
 
-    public static void writeCredits(JsonGenerator json, Reservation reservation) throws IOException {
+    public static void writeCredits(JsonGenerator json, List<Reservation> reservations) throws IOException {
         json.writeNumberField(
                 "credit_micros",
-                reservation.getHopsList().stream()
-                        .mapToLong(Hop::getCreditMicros)
-                        .sum());
+                reservations.stream().mapToLong(Reservations::sumCreditsMicros).sum());
+        Map<String, Long> microsByDomain = new LinkedHashMap<>();
+        reservations.forEach(reservation -> reservation
+                .getHopsList()
+                .forEach(hop -> microsByDomain.merge(hop.getDomain(), hop.getCreditMicros(), Long::sum)));
         // The credits are not part of hops, which must not change once the outcome is final.
         json.writeObjectFieldStart("credit_micros_by_domain");
-        for (Hop hop : reservation.getHopsList()) {
-            json.writeNumberField(hop.getDomain(), hop.getCreditMicros());
+        for (Map.Entry<String, Long> credit : microsByDomain.entrySet()) {
+            json.writeNumberField(credit.getKey(), credit.getValue());
         }
         json.writeEndObject();
     }

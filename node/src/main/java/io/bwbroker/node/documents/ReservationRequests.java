@@ -3,11 +3,13 @@ package io.bwbroker.node.documents;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.node.json.JsonReader;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Parses the body of a reservation or quote. It checks types only; the broker validates the values. */
@@ -27,9 +29,11 @@ public final class ReservationRequests {
             "protectable",
             "replaces",
             "labels",
+            "reroute_percent",
             "alternatives");
-    private static final List<String> MEMBER_FIELDS =
-            Stream.concat(Stream.of("request_id"), FIELDS.stream()).toList();
+
+    /** The members by request ID and the revisions by feed ID, in the order of the body. */
+    public record GroupRequest(Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {}
 
     private ReservationRequests() {}
 
@@ -37,22 +41,41 @@ public final class ReservationRequests {
         return createRequest(JsonReader.parseBody(bytes, FIELDS));
     }
 
-    /** Returns the members by request ID, in the order of the body. */
-    public static Map<String, ReservationRequest> parseGroup(byte[] bytes) {
-        JsonReader array = JsonReader.parseBody(bytes, List.of("reservations")).getField("reservations");
-        Map<String, ReservationRequest> members = new LinkedHashMap<>();
-        for (JsonReader member : array.getElements()) {
-            InvalidInputException.checkRange("number of reservations", members.size() + 1L, 1, Limits.MAX_GROUP_SIZE);
-            member.rejectUnknownFields(MEMBER_FIELDS);
-            JsonReader requestId = member.getField("request_id");
-            if (requestId.getString().isEmpty()) {
-                throw requestId.createError("is required");
+    public static GroupRequest parseGroup(byte[] bytes) {
+        JsonReader body = JsonReader.parseBody(bytes, List.of("reservations", "revisions"));
+        JsonReader reservations = body.getField("reservations");
+        JsonReader revisions = body.getField("revisions");
+        return new GroupRequest(
+                reservations.isPresent() || !revisions.isPresent()
+                        ? parseElements(reservations, "request_id", FIELDS, ReservationRequests::createRequest)
+                        : Map.of(),
+                revisions.isPresent()
+                        ? parseElements(revisions, "feed_id", FeedRequests.FIELDS, FeedRequests::createRevision)
+                        : Map.of());
+    }
+
+    static int getReroutePercent(JsonReader field) {
+        return (int) field.getLong(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    private static <T> Map<String, T> parseElements(
+            JsonReader array, String idName, List<String> fieldNames, Function<JsonReader, T> parser) {
+        List<String> knownNames =
+                Stream.concat(Stream.of(idName), fieldNames.stream()).toList();
+        Map<String, T> elements = new LinkedHashMap<>();
+        for (JsonReader element : array.getElements()) {
+            InvalidInputException.checkRange(
+                    "number of " + array.path(), elements.size() + 1L, 1, Limits.MAX_GROUP_SIZE);
+            element.rejectUnknownFields(knownNames);
+            JsonReader id = element.getField(idName);
+            if (id.getString().isEmpty()) {
+                throw id.createError("is required");
             }
-            if (members.put(requestId.getString(), createRequest(member)) != null) {
-                throw requestId.createError("occurs more than once");
+            if (elements.put(id.getString(), parser.apply(element)) != null) {
+                throw id.createError("occurs more than once");
             }
         }
-        return members;
+        return elements;
     }
 
     private static ReservationRequest createRequest(JsonReader body) {
@@ -86,6 +109,7 @@ public final class ReservationRequests {
                 field.getFieldNames()
                         .forEach(key ->
                                 request.putLabels(key, field.getField(key).getString()));
+            case "reroute_percent" -> request.setReroutePercent(getReroutePercent(field));
             case "alternatives" -> request.setAlternatives(field.getBoolean());
             case "request_id" -> {} // parseGroup reads it.
             default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);

@@ -61,15 +61,27 @@ public final class ApiCall {
         return exchange.getBody();
     }
 
-    /** Returns the decoded value of the route's path parameter. */
+    /** Returns the decoded value of the route's first path parameter. */
     public String getParameter() {
-        String encoded = match.parameter();
+        String span = match.parameter();
+        int slashIndex = span.indexOf('/');
+        return decodeParameter(slashIndex < 0 ? span : span.substring(0, slashIndex), 0);
+    }
+
+    public String getLastParameter() {
+        return decodeParameter(
+                match.parameter().substring(match.parameter().lastIndexOf('/') + 1),
+                match.route().pattern().lastIndexOf('{'));
+    }
+
+    /** The parameter's name is the first in the route's pattern from {@code patternIndex} on. */
+    private String decodeParameter(String encoded, int patternIndex) {
         try {
             return encoded.indexOf('%') < 0 ? encoded : new QueryStringDecoder(encoded).path();
         } catch (IllegalArgumentException e) {
             String pattern = match.route().pattern();
             throw new InvalidInputException(
-                    pattern.substring(pattern.indexOf('{') + 1, pattern.indexOf('}')),
+                    pattern.substring(pattern.indexOf('{', patternIndex) + 1, pattern.indexOf('}', patternIndex)),
                     "has an invalid percent-encoding");
         }
     }

@@ -13,7 +13,7 @@ import java.util.function.Function;
  * One operation of the API. A request with a query parameter or a body that the route does not declare is rejected
  * before the handler runs.
  *
- * @param pattern a path in which at most one segment is a parameter, written in braces
+ * @param pattern a path in which at most two segments are parameters, written in braces
  * @param repeatable whether the call may run again when a leader failed before its outcome was known
  * @param lowPriority whether an overloaded node sheds the call before its caller's other calls
  * @param maxBodyBytes 0 if the route takes no body

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes of a server. They are tried in the order of {@link #add}, so the busiest come first. It is thread-safe. */
 public final class RouteTable {
-    /** {@code parameter} is still percent-encoded, and empty if the route has none. */
+    /** {@code parameter} is still percent-encoded, and empty if the route has none. It spans both parameters of a route that has two. */
     record Match(Route route, String parameter, @Nullable Consumer<ApiCall> boundHandler) {
         Consumer<ApiCall> getHandler(byte[] body) {
             return boundHandler != null ? boundHandler : route.handler().bindBody(body);
@@ -29,9 +29,12 @@ public final class RouteTable {
         }
     }
 
-    /** {@code suffix} is null if the pattern has no parameter. */
+    /** {@code suffix} is null if the pattern has no parameter, and {@code infix} is the text between two parameters, or empty. */
     private record Entry(
-            Route route, String prefix, @Nullable String suffix) {
+            Route route,
+            String prefix,
+            String infix,
+            @Nullable String suffix) {
         @Nullable
         String matchParameter(String path) {
             if (suffix == null) {
@@ -41,7 +44,15 @@ public final class RouteTable {
             if (end <= prefix.length() || !path.startsWith(prefix) || !path.endsWith(suffix)) {
                 return null;
             }
-            return path.indexOf('/', prefix.length(), end) < 0 ? path.substring(prefix.length(), end) : null;
+            int slashIndex = path.indexOf('/', prefix.length(), end);
+            int lastIndex = slashIndex + infix.length();
+            boolean matches = infix.isEmpty()
+                    ? slashIndex < 0
+                    : slashIndex > prefix.length()
+                            && path.startsWith(infix, slashIndex)
+                            && lastIndex < end
+                            && path.indexOf('/', lastIndex, end) < 0;
+            return matches ? path.substring(prefix.length(), end) : null;
         }
     }
 
@@ -50,10 +61,15 @@ public final class RouteTable {
     public void add(Route route) {
         String pattern = route.pattern();
         int start = pattern.indexOf('{');
+        int firstEnd = pattern.indexOf('}') + 1;
         entries.add(
                 start < 0
-                        ? new Entry(route, pattern, null)
-                        : new Entry(route, pattern.substring(0, start), pattern.substring(pattern.indexOf('}') + 1)));
+                        ? new Entry(route, pattern, "", null)
+                        : new Entry(
+                                route,
+                                pattern.substring(0, start),
+                                pattern.substring(firstEnd, Math.max(firstEnd, pattern.lastIndexOf('{'))),
+                                pattern.substring(pattern.lastIndexOf('}') + 1)));
     }
 
     public List<Route> listRoutes() {

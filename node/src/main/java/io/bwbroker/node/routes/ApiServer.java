@@ -64,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
         LocalDomain localDomain =
                 new LocalDomain(domain, stateLoop, broker, store, neighbours, identity, threads.fatalErrorHandler());
         new ReservationRoutes(domain, broker, counters, listings).addTo(routes);
+        new FeedRoutes(domain, broker).addTo(routes);
         new NodeRoutes(config, replica, scraper, stateLoop, worker).addTo(routes);
         new ListingRoutes(domain, broker, neighbours, listings).addTo(routes);
         new ConfigRoutes(domain, broker, worker).addTo(routes);

@@ -18,7 +18,7 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The calls of customers. */
@@ -47,9 +47,12 @@ public final class ReservationRoutes {
         routes.add(Route.createWithParser(
                         "POST", "/v1/quotes", CUSTOMER, ReservationRequests::parseRequest, this::createQuote)
                 .withLowPriority());
-        routes.add(new Route("GET", "/v1/reservations", CUSTOMER, this::listReservations)
+        routes.add(new Route(
+                        "GET", "/v1/reservations", CUSTOMER, call -> listPage(call, ReservationPage.Kind.RESERVATIONS))
                 .withQueryParameters(
                         "after", "limit", "outcome", "state", "source", "destination", "label", "from", "to"));
+        routes.add(new Route("GET", "/v1/feeds", CUSTOMER, call -> listPage(call, ReservationPage.Kind.FEEDS))
+                .withQueryParameters("after", "limit", "state", "source", "destination", "label", "from", "to"));
         routes.add(new Route("GET", RESERVATION_PATTERN + "/refund", CUSTOMER, this::getRefund));
         routes.add(
                 Route.createWithParser("PUT", GROUP_PATTERN, CUSTOMER, ReservationRequests::parseGroup, this::putGroup)
@@ -66,10 +69,12 @@ public final class ReservationRoutes {
                 });
     }
 
-    private void putGroup(ApiCall call, Map<String, ReservationRequest> requests) {
+    private void putGroup(ApiCall call, ReservationRequests.GroupRequest body) {
         String groupId = call.getParameter();
         call.<GroupStatus>callBroker(
-                callback -> broker.reserveGroup(getCustomer(call), groupId, requests, callback), group -> {
+                callback ->
+                        broker.reserveGroup(getCustomer(call), groupId, body.requests(), body.revisions(), callback),
+                group -> {
                     group.getReservationsList().forEach(member -> counters.countSetup(member, call.getElapsedNanos()));
                     sendGroup(call, getStatus(ReservationDocuments.getOutcome(group)), group);
                 });
@@ -86,7 +91,8 @@ public final class ReservationRoutes {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.quoteRelease(getCustomer(call), requestId, callback),
-                reservation -> call.respondJson(200, json -> ReservationDocuments.writeCredits(json, reservation)));
+                reservation ->
+                        call.respondJson(200, json -> ReservationDocuments.writeCredits(json, List.of(reservation))));
     }
 
     private void sendGroup(ApiCall call, int status, GroupStatus group) {
@@ -98,7 +104,7 @@ public final class ReservationRoutes {
         call.respondJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
     }
 
-    private static int getStatus(String outcome) {
+    static int getStatus(String outcome) {
         return switch (outcome) {
             case ReservationDocuments.CONFIRMED -> 201;
             case ReservationDocuments.REFUSED -> 409;
@@ -140,15 +146,15 @@ public final class ReservationRoutes {
                 quote -> call.respondJson(200, json -> ReservationDocuments.writeQuote(json, quote)));
     }
 
-    private void listReservations(ApiCall call) {
-        ReservationQuery query = ReservationQuery.parse(call.parseQuery());
+    private void listPage(ApiCall call, ReservationPage.Kind kind) {
+        ReservationQuery query = ReservationQuery.parse(call.parseQuery(), kind);
         String customer = getCustomer(call);
         call.<Long>callBrokerInline(
                 callback -> broker.awaitReservationListing(customer, callback),
                 nowMs -> listings.streamSnapshot(
                         call,
                         HttpHeaderValues.APPLICATION_JSON,
-                        history -> new ReservationPage(history, domain, customer, query, nowMs / 1_000)));
+                        history -> new ReservationPage(kind, history, domain, customer, query, nowMs / 1_000)));
     }
 
     private void fetchReservation(ApiCall call, Consumer<Reservation> onFound) {

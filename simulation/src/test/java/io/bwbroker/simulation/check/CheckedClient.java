@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.GroupStatus;
@@ -163,7 +164,7 @@ public final class CheckedClient {
             switch (reply) {
                 case Reply.Success<Reservation>(Reservation reservation) -> {
                     verify(
-                            request == null || request.equals(reservation.getRequest()),
+                            request == null || request.equals(Requests.getSent(reservation)),
                             "%s was answered with %s",
                             request,
                             reservation);
@@ -174,7 +175,7 @@ public final class CheckedClient {
                 case Reply.Failure<Reservation> failure -> {
                     boolean valid = switch (failure.kind()) {
                         case PARAMETER_MISMATCH ->
-                            committed != null && !committed.getRequest().equals(request);
+                            committed != null && !Requests.getSent(committed).equals(request);
                         case NOT_FOUND, INVALID -> earlier == null;
                         case CONFLICT -> earlier == null || (request == null && !Outcomes.isConfirmed(earlier));
                         case NOT_ORIGIN -> false;

@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 
 /** Checks the event feeds, outages and terminations of a federation in which nothing is in progress. */
 final class DisruptionChecker {
+    private static final Set<Event.Type> FEED_TYPES =
+            Set.of(Event.Type.RESTORED, Event.Type.UNPROTECTED, Event.Type.PROTECTED, Event.Type.REVISED);
+
     private DisruptionChecker() {}
 
     static void checkDomain(FederationModel model, DomainModel domain) {
@@ -70,6 +73,7 @@ final class DisruptionChecker {
         }
         domain.getReservations().forEach((id, reservation) -> {
             String types = typesByRequestId.get(reservation.getRequestId()).stream()
+                    .filter(type -> !FEED_TYPES.contains(type))
                     .map(Event.Type::name)
                     .collect(Collectors.joining(" "));
             String confirmed = "CONFIRMED"

@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.SegmentKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
@@ -236,6 +237,50 @@ public final class DomainModel {
                 && previous.getPhase() == Reservation.Phase.UNDECIDED) {
             checkExtension(reservation);
         }
+        if (Reservations.isBooked(reservation)
+                && previous != null
+                && previous.getPhase() == Reservation.Phase.COMMITTING) {
+            checkDiversity(reservation);
+        }
+    }
+
+    /** A backup is diverse from what its primary is when it is confirmed, and so is a reroute from the backups. */
+    private void checkDiversity(Reservation confirmed) {
+        Reservation named = findReservation(
+                CheckedClient.getReservationId(id, confirmed.getRequest().getDiverseFrom()));
+        boolean avoidsBackups = confirmed.getRequest().getReroute()
+                && Reservations.isPrimary(confirmed)
+                && !confirmed.getMayShareLinks();
+        if (named != null || avoidsBackups) {
+            for (Reservation other : reservations.values()) {
+                boolean avoided = named != null
+                        ? isSameLeg(other, named)
+                        : other.getFeedId().equals(confirmed.getFeedId()) && !Reservations.isPrimary(other);
+                verify(
+                        !avoided
+                                || !Reservations.isBooked(other)
+                                || isSameLeg(other, confirmed)
+                                || !Reservations.overlap(other, confirmed)
+                                || RequestChecker.areDiverse(other, confirmed),
+                        "%s is not diverse from %s",
+                        confirmed,
+                        other);
+            }
+        }
+    }
+
+    /** Returns whether a later replacement in its leg may have moved the feed away from {@code reservation}. */
+    private boolean wasLeftBehind(Reservation reservation) {
+        return reservations.values().stream()
+                .anyMatch(other -> other.getRequest().hasReplaces()
+                        && !other.getRequest().getReroute()
+                        && isSameLeg(other, reservation)
+                        && other.getArrivalMs() >= reservation.getArrivalMs());
+    }
+
+    private static boolean isSameLeg(Reservation first, Reservation second) {
+        return Reservations.getFeedId(first).equals(Reservations.getFeedId(second))
+                && first.getLegId().equals(second.getLegId());
     }
 
     /** No two booked extensions of one chain buy the same time. */
@@ -246,7 +291,9 @@ public final class DomainModel {
             verify(
                     other == extension
                             || !booked
-                            || !other.getRootRequestId().equals(extension.getRootRequestId())
+                            || !isSameLeg(other, extension)
+                            || other.getRequest().hasReplaces()
+                            || wasLeftBehind(other)
                             || other.getEndS() <= extension.getStartS()
                             || extension.getEndS() <= other.getStartS(),
                     "the extensions %s and %s overlap",

@@ -31,7 +31,7 @@ public final class Outcomes {
         verify(valid, "the reservation\n%s\nhas become\n%s", earlier, later);
     }
 
-    /** Clears what a release, an extension, a backup or a disruption changes. */
+    /** Clears what a release, an extension, a backup, a revision or a disruption changes. */
     private static Reservation extractOutcome(Reservation reservation) {
         Reservation.Builder outcome = reservation.toBuilder()
                 .clearPhase()
@@ -42,6 +42,8 @@ public final class Outcomes {
                 .clearReplacedBy()
                 .clearExtensions()
                 .clearDisruptions()
+                .clearLockedFeedIds()
+                .clearEffectiveRequest()
                 .clearBackups();
         outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);
         return outcome.build();

@@ -61,17 +61,16 @@ final class RequestChecker {
                     && (!request.hasPath() || request.getPath().getLinksList().equals(result.getPathList()));
         }
         if (request.hasDiverseFrom()) {
-            // The backup is diverse from the primary, or from the replacement that it had when the backup was routed.
-            boolean diverse = false;
-            for (Reservation other = findReservation.apply(request.getDiverseFrom());
-                    other != null;
-                    other = findReservation.apply(other.getReplacedBy())) {
-                diverse |= Collections.disjoint(other.getPathList(), result.getPathList())
-                        && Collections.disjoint(listTransitDomains(other), listTransitDomains(result));
-            }
-            valid &= diverse;
+            // DomainModel checks it against a primary that has been replaced.
+            Reservation primary = findReservation.apply(request.getDiverseFrom());
+            valid &= !primary.getReplacedBy().isEmpty() || areDiverse(primary, result);
         }
         verify(valid, "the request\n%s\ngot\n%s", request, result);
+    }
+
+    static boolean areDiverse(Reservation first, Reservation second) {
+        return Collections.disjoint(first.getPathList(), second.getPathList())
+                && Collections.disjoint(listTransitDomains(first), listTransitDomains(second));
     }
 
     private static List<String> listDomains(Reservation reservation) {

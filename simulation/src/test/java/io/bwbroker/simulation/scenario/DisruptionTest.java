@@ -67,7 +67,12 @@ class DisruptionTest {
                 .containsExactly(get("old").getReleasedAtS(), old.getEndS());
         assertThat(sumCredits("old") - rerouted.getTotalMicros()).isBetween(0L, 3L);
         assertThat(listEventTypes())
-                .containsExactly(Event.Type.CONFIRMED, Event.Type.IMPAIRED, Event.Type.REPLACED, Event.Type.CONFIRMED);
+                .containsExactly(
+                        Event.Type.CONFIRMED,
+                        Event.Type.IMPAIRED,
+                        Event.Type.REPLACED,
+                        Event.Type.CONFIRMED,
+                        Event.Type.RESTORED);
         finish(Phase.RELEASED);
     }
 
@@ -107,7 +112,7 @@ class DisruptionTest {
         putOutage("d0", "direct", 0, 7_200);
         scenario.runForMs(1_000);
 
-        assertThat(listEventTypes()).endsWith(hasHighPriceLimit ? Event.Type.CONFIRMED : Event.Type.REFUSED);
+        assertThat(listEventTypes()).endsWith(hasHighPriceLimit ? Event.Type.RESTORED : Event.Type.REFUSED);
         finish(hasHighPriceLimit ? Phase.RELEASED : Phase.CONFIRMED);
     }
 
@@ -125,7 +130,7 @@ class DisruptionTest {
         assertThat(scenario.listSent("d0", "d1", Signal.Type.HOLD).stream()
                         .map(Signal::getAttempt)
                         .distinct())
-                .hasSize(feedCount + 8);
+                .hasSize(feedCount + 16);
 
         scenario.dropTypes();
         scenario.runForMs(2_000);
@@ -143,7 +148,7 @@ class DisruptionTest {
         putOutage("d0", "direct", 0, 7_200);
         scenario.runForMs(1_000);
 
-        assertThat(listEventTypes()).endsWith(Event.Type.IMPAIRED, Event.Type.REFUSED);
+        assertThat(listEventTypes()).endsWith(Event.Type.IMPAIRED, Event.Type.UNPROTECTED, Event.Type.REFUSED);
         finish(Phase.CONFIRMED);
     }
 
@@ -405,8 +410,12 @@ class DisruptionTest {
                 .setStartS(EPOCH_S + startS)
                 .setEndS(EPOCH_S + endS)
                 .build();
-        this.<Outage>call(domainId, (broker, callback) -> broker.putOutage("operator", outage, callback))
-                .getValue();
+        ClientCall<Outage> call = scenario.client.callBroker(
+                scenario.getLeader(domainId),
+                "outage",
+                (broker, callback) -> broker.putOutage("operator", outage, callback));
+        scenario.federation.getScheduler().runUntil(call::isAnswered, 100);
+        call.getValue();
         return new History(scenario.getLeader(domainId).getDiskStore())
                         .listLiveHolds(
                                 ByteString.EMPTY,

@@ -167,12 +167,13 @@ class GroupChangeTest {
                         .equals("extension"));
         scenario.reserve("extension", createExtension("backup"));
 
-        Reservation larger = scenario.reserve(
-                        "larger",
-                        ReservationRequest.newBuilder().setReplaces("primary").setMbps(2_000))
-                .getValue();
+        ClientCall<Reservation> larger = scenario.reserve(
+                "larger", ReservationRequest.newBuilder().setReplaces("primary").setMbps(2_000));
+        assertThat(larger.isAnswered()).isFalse();
+        scenario.dropTypes();
+        scenario.runForMs(2_000);
 
-        assertThat(larger.getLeftBehindList()).containsExactly("backup");
+        assertThat(larger.getValue().getLeftBehindList()).containsExactly("backup");
         scenario.finishAndExpect("extension", Phase.CONFIRMED);
     }
 

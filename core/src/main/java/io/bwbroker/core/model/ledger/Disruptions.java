@@ -3,6 +3,7 @@ package io.bwbroker.core.model.ledger;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -35,6 +36,13 @@ public final class Disruptions {
     public static boolean isWriteOff(Refusal refusal) {
         return refusal.getReason() == Refusal.Reason.TIMEOUT
                 && refusal.getRule().equals(Limits.WRITE_OFF_RULE);
+    }
+
+    /** Names {@code disruption} as the cause of {@code event}, and returns that. */
+    public static Event.Builder setCause(Event.Builder event, Disruption disruption) {
+        return event.setCause(isTermination(disruption) ? "termination" : "outage")
+                .setDomain(disruption.getDomain())
+                .setLink(disruption.getLink());
     }
 
     public static boolean overlaps(Disruption disruption, long startS, long endS) {

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.proto.FeedWatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -41,7 +42,7 @@ public final class StoreKeys {
         CONFIG('g'),
         /** {@code Hold} by seq, until it is resolved. */
         HOLD('h'),
-        /** {@code Reservation} by customer and request ID, while it is confirmed and has disruptions. */
+        /** Copies of reservations with an outage. Only format version 2 wrote them, and each goes when its reservation changes. */
         IMPAIRED_RESERVATION('i'),
         /** {@code Group} by customer and group ID. */
         GROUP('j'),
@@ -72,6 +73,10 @@ public final class StoreKeys {
         },
         /** {@code Termination} by reservation ID. */
         TERMINATION('x'),
+        /** {@code Feed} by customer and feed ID. */
+        FEED('y'),
+        /** {@code FeedWatch} by start, customer and feed ID, while it has a due time. */
+        FEED_WATCH('z'),
         /** {@code Document} by name. */
         DOCUMENT('u'),
         /** {@code Overlap} by the seqs of its allocation and its hold, while both exist. */
@@ -146,6 +151,16 @@ public final class StoreKeys {
                 .put((byte) 0)
                 .putLong(seq)
                 .array());
+    }
+
+    public static ByteString createFeedKey(String customer, String feedId) {
+        return ByteString.copyFromUtf8((char) Table.FEED.prefix + customer + '\0' + feedId);
+    }
+
+    public static ByteString createWatchKey(FeedWatch watch) {
+        return Table.FEED_WATCH
+                .createKey(watch.getStartS())
+                .concat(createFeedKey(watch.getCustomer(), watch.getFeedId()));
     }
 
     public static ByteString createGroupKey(String customer, String groupId) {

@@ -1,7 +1,9 @@
 package io.bwbroker.node.http.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Reservation;
@@ -9,13 +11,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
 
-/** Writes one page of a customer's reservations, in the order of their request IDs. */
+/** Writes one page of a customer's reservations or feeds, in the order of their IDs. */
 public final class ReservationPage implements ChunkSource {
     /** Bounds the work of a page whose filters match little. Such a page is short but has a cursor. */
     public static final int MAX_SCANNED_COUNT = 20_000;
 
     private static final int MAX_SCANNED_COUNT_PER_CHUNK = 2_000;
 
+    public enum Kind {
+        RESERVATIONS,
+        FEEDS
+    }
+
+    private final Kind kind;
     private final History history;
     private final String origin;
     private final String customer;
@@ -27,7 +35,9 @@ public final class ReservationPage implements ChunkSource {
     private boolean suspended;
     private boolean truncated;
 
-    public ReservationPage(History history, String origin, String customer, ReservationQuery query, long nowS) {
+    public ReservationPage(
+            Kind kind, History history, String origin, String customer, ReservationQuery query, long nowS) {
+        this.kind = kind;
         this.history = history;
         this.origin = origin;
         this.customer = customer;
@@ -40,7 +50,7 @@ public final class ReservationPage implements ChunkSource {
     public boolean writeChunk(JsonGenerator json, BooleanSupplier isChunkFull) throws IOException {
         if (scannedCount == 0) {
             json.writeStartObject();
-            json.writeArrayFieldStart("reservations");
+            json.writeArrayFieldStart(kind == Kind.FEEDS ? "feeds" : "reservations");
         }
         suspended = false;
         history.scanReservations(
@@ -54,7 +64,9 @@ public final class ReservationPage implements ChunkSource {
     }
 
     private boolean visitReservation(JsonGenerator json, Reservation reservation, BooleanSupplier isChunkFull) {
-        boolean matches = query.matches(reservation, nowS);
+        FeedState feed = kind == Kind.FEEDS ? FeedState.findStartedBy(history.view()::get, reservation) : null;
+        boolean matches =
+                kind == Kind.FEEDS ? feed != null && query.matches(feed, nowS) : query.matches(reservation, nowS);
         truncated = scannedCount == MAX_SCANNED_COUNT || (matches && writtenCount == query.limit());
         if (truncated) {
             return false;
@@ -64,10 +76,13 @@ public final class ReservationPage implements ChunkSource {
         if (matches) {
             writtenCount++;
             try {
-                Json.writeObject(
-                        json,
-                        reservation,
-                        (_, _) -> ReservationDocuments.writeReservation(json, origin, reservation, nowS));
+                Json.writeObject(json, reservation, (_, _) -> {
+                    if (feed == null) {
+                        ReservationDocuments.writeReservation(json, origin, reservation, nowS);
+                    } else {
+                        FeedDocuments.writeFeed(json, origin, feed, nowS);
+                    }
+                });
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -1,0 +1,216 @@
+package io.bwbroker.core.model.feed;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.math.LongMath;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/feeds.md. */
+public record FeedPlanner(FeedState state, long nowS) {
+    /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. */
+    public record Plan(FeedIntent intent, List<Reservation> members, List<Reservation> releases) {}
+
+    /** The part {@code [startS, endS)} of a leg, and the reservation that carries it or that it replaces. */
+    private record Part(@Nullable Reservation old, long startS, long endS) {}
+
+    /** {@code intent} is the result of {@code revision}. */
+    public Plan planRevision(FeedRevision revision, FeedIntent intent) {
+        if (revision.getRelease()) {
+            return new Plan(state.getIntent(), List.of(), state.listBooked());
+        }
+        if (Revisions.hasOnlyTerms(revision) || intent.getEndS() <= nowS) {
+            return new Plan(intent, List.of(), List.of());
+        }
+        List<Reservation> members = new ArrayList<>();
+        List<Reservation> releases = new ArrayList<>(state.listLive(nowS));
+        TreeSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
+        legIds.add("");
+        for (String legId : legIds) {
+            for (Part part : divideLeg(intent, legId, revision)) {
+                releases.remove(part.old);
+                if (!isUnchanged(part, intent, revision)) {
+                    members.add(createMember(part, intent, legId, revision));
+                }
+            }
+        }
+        return new Plan(intent, members, releases);
+    }
+
+    /** Returns the reservations that another path would help, primaries first. No path avoids an access link. */
+    public List<Reservation> listRerouteCandidates() {
+        return state.listLive(nowS).stream()
+                .filter(reservation -> Reservations.isImpaired(reservation, nowS)
+                        ? reservation.getPathList().containsAll(Disruptions.listFailedLinks(reservation, nowS))
+                        : hasGivenUpDiversity() && state.sharesLinks(reservation, nowS))
+                .toList();
+    }
+
+    /** Returns the replacement of {@code old} on another path. {@code creditMicros} is what the release of {@code old} would credit now. */
+    public Reservation planReroute(Reservation old, long creditMicros) {
+        Feed feed = state.feed();
+        ReservationRequest terms = Requests.getEffective(old);
+        long bookedMicros = old.hasBookedMicros() ? old.getBookedMicros() : old.getTotalMicros();
+        long spentMicros = old.getSpentMicros() + old.getTotalMicros() - creditMicros;
+        long limitMicros = Requests.hasCustomerPriceLimit(terms) ? terms.getMaxPriceMicros() : bookedMicros;
+        if (feed.hasReroutePercent()) {
+            limitMicros = bookedMicros + LongMath.saturatedMultiply(bookedMicros, feed.getReroutePercent()) / 100;
+        }
+        Reservation.Builder reroute = createReservation(
+                        new Part(old, Math.max(nowS, old.getStartS()), old.getEndS()),
+                        old.getLegId(),
+                        Reservations.getLeg(old))
+                .setBookedMicros(bookedMicros)
+                .setSpentMicros(spentMicros)
+                .setMayShareLinks(Reservations.isImpaired(old, nowS) && !isCarriedByOtherLegs(old));
+        reroute.getEffectiveRequestBuilder().clearPath();
+        reroute.getRequestBuilder().setReroute(true).setMaxPriceMicros(limitMicros - spentMicros);
+        return reroute.build();
+    }
+
+    /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
+    private List<Part> divideLeg(FeedIntent intent, String legId, FeedRevision revision) {
+        List<Part> parts = new ArrayList<>();
+        List<Reservation> unused = new ArrayList<>();
+        long coveredUntilS = getPlanStartS(intent);
+        for (Reservation reservation : state.listBooked(legId)) {
+            long startS = Math.max(coveredUntilS, reservation.getStartS());
+            long endS = Math.min(intent.getEndS(), reservation.getEndS());
+            if (reservation.getEndS() > nowS && startS < endS) {
+                parts.add(new Part(reservation, Math.max(nowS, startS), endS));
+                coveredUntilS = endS;
+            } else if (reservation.getEndS() > nowS) {
+                unused.add(reservation);
+            }
+        }
+        // From the last gap to the first, so that an insertion moves no index that is still to come.
+        for (int index = parts.size(); index >= 0; index--) {
+            Part before = index == 0 ? null : parts.get(index - 1);
+            Part after = index == parts.size() ? null : parts.get(index);
+            long startS = before == null ? getPlanStartS(intent) : before.endS;
+            long endS = after == null ? intent.getEndS() : after.startS;
+            if (startS >= endS || endS <= nowS) {
+                continue;
+            }
+            if (before != null && canStretch(before, intent, revision)) {
+                parts.set(index - 1, new Part(before.old, before.startS, endS));
+            } else if (after != null && canStretch(after, intent, revision)) {
+                parts.set(index, new Part(after.old, startS, after.endS));
+            } else {
+                parts.add(index, new Part(unused.isEmpty() ? null : unused.removeFirst(), startS, endS));
+            }
+        }
+        return parts;
+    }
+
+    /** Returns the time from which {@code intent} needs reservations. Extra time follows a feed that has ended without a gap. */
+    public long getPlanStartS(FeedIntent intent) {
+        FeedIntent old = state.getIntent();
+        return Math.max(
+                intent.getStartS(), intent.getStartS() == old.getStartS() ? Math.min(nowS, old.getEndS()) : nowS);
+    }
+
+    /** Stretching saves the setup fees. Extra time leaves the booked time alone, as does time beside an impaired reservation. */
+    private boolean canStretch(Part part, FeedIntent intent, FeedRevision revision) {
+        return part.old == null
+                || !isUnchanged(part, intent, revision)
+                || !(revision.hasExtendS() || Reservations.isImpaired(part.old, nowS));
+    }
+
+    private boolean isUnchanged(Part part, FeedIntent intent, FeedRevision revision) {
+        Reservation old = part.old;
+        List<String> path = revision.getPath().getLinksList();
+        return old != null
+                && part.startS == Math.max(nowS, old.getStartS())
+                && part.endS == old.getEndS()
+                && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()))
+                && (Reservations.isPrimary(old)
+                        ? path.isEmpty() || path.equals(old.getPathList())
+                        : isDegraded() || !state.sharesLinks(old, nowS));
+    }
+
+    private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
+        boolean newBackup = !legId.isEmpty() && !state.getIntent().containsBackups(legId);
+        Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId));
+        return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
+                .setIntent(intent)
+                .setMayShareLinks(isDegraded() && !newBackup)
+                .build();
+    }
+
+    private Reservation.Builder createReservation(Part part, String legId, FeedLeg leg) {
+        Feed feed = state.feed();
+        Reservation.Builder reservation = Reservation.newBuilder()
+                .setCustomer(feed.getCustomer())
+                .setFeedId(feed.getFeedId())
+                .setLegId(legId)
+                .setSource(leg.getSource())
+                .setDestination(leg.getDestination())
+                .setMbps(leg.getMbps())
+                .setStartS(part.startS)
+                .setEndS(part.endS);
+        ReservationRequest.Builder request = ReservationRequest.newBuilder()
+                .setSource(leg.getSource())
+                .setDestination(leg.getDestination())
+                .setMbps(leg.getMbps())
+                .setStartS(part.startS)
+                .setDurationS(part.endS - part.startS);
+        if (part.old != null) {
+            request.setReplaces(part.old.getRequestId());
+            reservation.setOriginalRequestId(Reservations.getOriginalId(part.old));
+        }
+        reservation.setRequest(request);
+        Reservation template = part.old != null ? part.old : state.findLast(legId);
+        if (template == null) {
+            request.putAllLabels(feed.getLabelsMap());
+            if (feed.hasMaxPriceMicros()) {
+                request.setMaxPriceMicros(feed.getMaxPriceMicros());
+            }
+        } else {
+            boolean keepsPath = Reservations.hasSites(template, leg) && !Reservations.isDisrupted(template);
+            request =
+                    Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
+                            .toBuilder();
+            reservation.addAllPath(template.getPathList());
+        }
+        if (!legId.isEmpty() && !request.hasDiverseFrom()) {
+            request.setDiverseFrom(feed.getFeedId());
+        }
+        return reservation.setEffectiveRequest(request);
+    }
+
+    /** Returns whether an outage already costs the feed a path, so that being on air comes before diversity. */
+    private boolean isDegraded() {
+        List<Reservation> live = state.listLive(nowS);
+        return live.stream().anyMatch(reservation -> Reservations.isImpaired(reservation, nowS))
+                || (hasGivenUpDiversity()
+                        && live.stream().anyMatch(reservation -> state.sharesLinks(reservation, nowS)));
+    }
+
+    /** Legs that share links by the customer's own choice of paths stay as they are. */
+    private boolean hasGivenUpDiversity() {
+        return state.listLive(nowS).stream().anyMatch(Reservation::getMayShareLinks);
+    }
+
+    /** Returns whether other legs deliver all that remains of {@code old}, to its site and with its bandwidth. */
+    private boolean isCarriedByOtherLegs(Reservation old) {
+        RangeSet<Long> carriedTime = TreeRangeSet.create();
+        state.listLive(nowS).stream()
+                .filter(other -> !other.getLegId().equals(old.getLegId())
+                        && Reservations.hasSites(other, Reservations.getLeg(old))
+                        && other.getMbps() >= old.getMbps())
+                .forEach(other -> carriedTime.addAll(FeedState.getWorkingTime(other)));
+        return carriedTime.encloses(Range.closedOpen(Math.max(nowS, old.getStartS()), old.getEndS()));
+    }
+}

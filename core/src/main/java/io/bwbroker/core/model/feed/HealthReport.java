@@ -1,0 +1,76 @@
+package io.bwbroker.core.model.feed;
+
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRecord;
+import io.bwbroker.proto.FeedWatch;
+import io.bwbroker.proto.Reservation;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/** Compares a feed's health with what its events have said so far, and sets the time at which the origin must look at it again. */
+public final class HealthReport {
+    private HealthReport() {}
+
+    /** Returns the record that stores {@code state}, with an event for each change of its health. {@code cause} has the events' cause, domain and link. */
+    public static FeedRecord.Builder createRecord(FeedState state, Event cause, long nowS) {
+        Feed.Builder feed = state.feed().toBuilder();
+        FeedRecord.Builder record = FeedRecord.newBuilder();
+        Feed.Health reported = feed.getReportedHealth();
+        Feed.Health health = state.getHealth(nowS);
+        Event.Builder event = cause.toBuilder().setRequestId(feed.getFeedId());
+        if (!cause.getCause().isEmpty() && cause.getDomain().isEmpty()) {
+            event.setDomain(feed.getReportedOutage().getDomain())
+                    .setLink(feed.getReportedOutage().getLink());
+        }
+        boolean hasOutage = state.listLive(nowS).stream().anyMatch(live -> Reservations.isImpaired(live, nowS));
+        if (state.hasRemainingTime(nowS)) {
+            if (feed.hasReportedOutage()
+                    && health != Feed.Health.IMPAIRED
+                    && (reported == Feed.Health.IMPAIRED || !hasOutage)) {
+                record.addEvents(event.setType(Event.Type.RESTORED));
+            }
+            if (health == Feed.Health.UNPROTECTED && reported != health) {
+                record.addEvents(event.setType(Event.Type.UNPROTECTED));
+            } else if (health == Feed.Health.OK
+                    && reported == Feed.Health.UNPROTECTED
+                    && state.getIntent().getBackupsCount() > 0) {
+                record.addEvents(event.setType(Event.Type.PROTECTED));
+            }
+        }
+        if (!hasOutage) {
+            feed.clearReportedOutage().clearRefusedReroutes();
+        }
+        OptionalLong dueS = findDueS(state, nowS);
+        if (dueS.isPresent() && !feed.hasWatch()) {
+            feed.setWatch(FeedWatch.newBuilder()
+                    .setStartS(state.getIntent().getStartS())
+                    .setCustomer(feed.getCustomer())
+                    .setFeedId(feed.getFeedId()));
+        }
+        if (feed.hasWatch()) {
+            dueS.ifPresentOrElse(feed.getWatchBuilder()::setDueS, feed.getWatchBuilder()::clearDueS);
+        }
+        return record.setFeed(feed.setReportedHealth(health));
+    }
+
+    /** A reroute is due at once. Otherwise the end of an outage changes the health, and the end of its reservation earns the credit. */
+    private static OptionalLong findDueS(FeedState state, long nowS) {
+        if (!new FeedPlanner(state, nowS).listRerouteCandidates().isEmpty()) {
+            return OptionalLong.of(0);
+        }
+        return state.listBooked().stream()
+                .filter(Reservations::isDisrupted)
+                .flatMapToLong(reservation -> streamEndsS(reservation, nowS))
+                .min();
+    }
+
+    private static LongStream streamEndsS(Reservation reservation, long nowS) {
+        return LongStream.concat(
+                LongStream.of(reservation.getEndS()),
+                reservation.getDisruptionsList().stream()
+                        .mapToLong(Disruption::getEndS)
+                        .filter(endS -> endS > nowS));
+    }
+}

@@ -1,0 +1,106 @@
+package io.bwbroker.core.model.feed;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.Hop;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationOrBuilder;
+
+/** What follows from the fields of a stored reservation. */
+public final class Reservations {
+    private Reservations() {}
+
+    public static ByteString createKey(Reservation reservation) {
+        return StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
+    }
+
+    public static String getFeedId(ReservationOrBuilder reservation) {
+        return reservation.getFeedId().isEmpty() ? reservation.getRequestId() : reservation.getFeedId();
+    }
+
+    /** Returns the request ID that {@code reservation} shares with the replacements that the origin has made of it. */
+    public static String getOriginalId(Reservation reservation) {
+        return reservation.getOriginalRequestId().isEmpty()
+                ? reservation.getRequestId()
+                : reservation.getOriginalRequestId();
+    }
+
+    public static boolean isPrimary(Reservation reservation) {
+        return reservation.getLegId().isEmpty();
+    }
+
+    /** Returns whether {@code reservation} is confirmed and no release has begun. It may have ended. */
+    public static boolean isBooked(Reservation reservation) {
+        return reservation.getPhase() == Reservation.Phase.CONFIRMED;
+    }
+
+    public static boolean wasConfirmed(Reservation reservation) {
+        return switch (reservation.getPhase()) {
+            case CONFIRMED, RELEASING, RELEASED -> !reservation.getNeverConfirmed();
+            case UNDECIDED, COMMITTING, REFUSED, UNRECOGNIZED -> false;
+        };
+    }
+
+    public static boolean isTerminated(Reservation reservation) {
+        return reservation.getDisruptionsList().stream().anyMatch(Disruptions::isTermination);
+    }
+
+    /** Returns whether a carrier has failed to deliver a part of {@code reservation}, or will. */
+    public static boolean isDisrupted(Reservation reservation) {
+        return Disruptions.affectInterval(
+                reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS());
+    }
+
+    public static boolean isImpaired(Reservation reservation, long nowS) {
+        return reservation.getDisruptionsCount() > 0
+                && !Disruptions.listFailedLinks(reservation, nowS).isEmpty();
+    }
+
+    /** Returns whether {@code reservation} has run to its end, and was then released for the credit of an outage. */
+    public static boolean isSettled(Reservation reservation) {
+        return reservation.getReleasedAtS() >= reservation.getEndS()
+                && reservation.getReplacedBy().isEmpty()
+                && isDisrupted(reservation)
+                && !isTerminated(reservation);
+    }
+
+    public static FeedLeg getLeg(Reservation reservation) {
+        return FeedLeg.newBuilder()
+                .setSource(reservation.getSource())
+                .setDestination(reservation.getDestination())
+                .setMbps(reservation.getMbps())
+                .build();
+    }
+
+    public static boolean hasSites(Reservation reservation, FeedLeg leg) {
+        return reservation.getSource().equals(leg.getSource())
+                && reservation.getDestination().equals(leg.getDestination());
+    }
+
+    public static Route getRoute(Reservation reservation) {
+        return new Route(reservation.getHopsList().stream().map(Hop::getDomain).toList(), reservation.getPathList());
+    }
+
+    public static boolean overlap(Reservation first, Reservation second) {
+        return first.getStartS() < second.getEndS() && second.getStartS() < first.getEndS();
+    }
+
+    /** Returns whether {@code backup} avoids every inter-domain link and transit domain of {@code primary}. */
+    public static boolean isDiverse(Reservation backup, Reservation primary) {
+        return Exclusions.NONE.withRoute(getRoute(primary)).allowsRoute(getRoute(backup));
+    }
+
+    public static long sumCreditsMicros(ReservationOrBuilder reservation) {
+        return reservation.getHopsList().stream()
+                .mapToLong(Hop::getCreditMicros)
+                .sum();
+    }
+
+    public static long getNetMicros(Reservation reservation) {
+        return reservation.getTotalMicros() - sumCreditsMicros(reservation);
+    }
+}

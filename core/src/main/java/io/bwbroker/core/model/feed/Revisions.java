@@ -1,0 +1,118 @@
+package io.bwbroker.core.model.feed;
+
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.List;
+
+/** What the fields of a revision mean. */
+public final class Revisions {
+    /** The leg of a backup that a revision adds. Every other leg has a request ID as its ID, and none has a slash. */
+    private static final String BACKUP_LEG_ID = "/backup";
+
+    private Revisions() {}
+
+    /** Returns the ID of the group that stores a revision of one feed. */
+    public static String createGroupId(String feedId, String revisionId) {
+        return feedId + '/' + revisionId;
+    }
+
+    public static boolean isRevisionId(String groupId) {
+        return groupId.contains("/");
+    }
+
+    /** Returns the ID that the customer gave to the group or revision with {@code groupId}. */
+    public static String getChangeId(String groupId) {
+        return groupId.substring(groupId.indexOf('/') + 1);
+    }
+
+    /** Returns whether {@code revision} sets labels or limits and nothing else, so that it buys and releases nothing. */
+    public static boolean hasOnlyTerms(FeedRevision revision) {
+        FeedRevision fields = revision.toBuilder().clearMaxTotalMicros().build();
+        return !fields.equals(FeedRevision.getDefaultInstance())
+                && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())
+                && fields.toBuilder()
+                        .clearLabels()
+                        .clearMaxPriceMicros()
+                        .clearReroutePercent()
+                        .clearClearedFields()
+                        .build()
+                        .equals(FeedRevision.getDefaultInstance());
+    }
+
+    public static FeedIntent reviseIntent(FeedIntent old, FeedRevision revision) {
+        long startS = revision.hasStartS() ? revision.getStartS() : old.getStartS();
+        long durationS = revision.hasDurationS()
+                ? revision.getDurationS()
+                : old.getEndS() - old.getStartS() + revision.getExtendS();
+        FeedIntent.Builder intent =
+                old.toBuilder().setStartS(startS).setEndS(revision.hasEndS() ? revision.getEndS() : startS + durationS);
+        if (revision.hasSource()) {
+            intent.getPrimaryBuilder().setSource(revision.getSource());
+        }
+        if (revision.hasDestination()) {
+            intent.getPrimaryBuilder().setDestination(revision.getDestination());
+        }
+        if (revision.hasMbps()) {
+            intent.getPrimaryBuilder().setMbps(revision.getMbps());
+        }
+        if (revision.hasBackup() && !revision.getBackup()) {
+            intent.clearBackups();
+        } else if (revision.getBackup() && old.getBackupsCount() == 0) {
+            intent.putBackups(BACKUP_LEG_ID, reviseBackup(FeedLeg.getDefaultInstance(), revision));
+        } else {
+            old.getBackupsMap().forEach((legId, leg) -> intent.putBackups(legId, reviseBackup(leg, revision)));
+        }
+        if (intent.getBackupsCount() == 0
+                && (revision.hasBackupSource() || revision.hasBackupDestination() || revision.hasBackupMbps())) {
+            throw new InvalidInputException(
+                    "backup", "must be true to set backup_source, backup_destination or backup_mbps");
+        }
+        return intent.build();
+    }
+
+    /** Returns {@code request}, which is of the leg {@code legId}, with the labels, price limit and path that {@code revision} sets. */
+    static ReservationRequest applyTerms(FeedRevision revision, ReservationRequest request, String legId) {
+        ReservationRequest.Builder result = request.toBuilder();
+        if (revision.hasLabels()) {
+            result.clearLabels().putAllLabels(revision.getLabels().getValuesMap());
+        }
+        if (revision.hasMaxPriceMicros()) {
+            result.setMaxPriceMicros(revision.getMaxPriceMicros()).clearImplicitPriceLimit();
+        } else if (isCleared(revision, "max_price_micros")) {
+            result.clearMaxPriceMicros();
+        }
+        if (revision.hasPath() && legId.isEmpty()) {
+            result.setPath(revision.getPath());
+        } else if (isCleared(revision, "path")) {
+            result.clearPath();
+        }
+        return result.build();
+    }
+
+    static boolean isCleared(FeedRevision revision, String field) {
+        return revision.getClearedFieldsList().contains(field);
+    }
+
+    private static FeedLeg reviseBackup(FeedLeg old, FeedRevision revision) {
+        FeedLeg.Builder leg = old.toBuilder();
+        if (revision.hasBackupSource()) {
+            leg.setSource(revision.getBackupSource());
+        } else if (isCleared(revision, "backup_source")) {
+            leg.clearSource();
+        }
+        if (revision.hasBackupDestination()) {
+            leg.setDestination(revision.getBackupDestination());
+        } else if (isCleared(revision, "backup_destination")) {
+            leg.clearDestination();
+        }
+        if (revision.hasBackupMbps()) {
+            leg.setMbps(revision.getBackupMbps());
+        } else if (isCleared(revision, "backup_mbps")) {
+            leg.clearMbps();
+        }
+        return leg.build();
+    }
+}

@@ -1,0 +1,191 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Lists;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Answers the calls about one feed. {@code feedId} may be the request ID of any of its confirmed reservations. */
+public record FeedHandler(Coordinator coordinator, CustomerHandler customers, GroupHandler groups) {
+    public void getFeed(String customer, String feedId, PendingCall<FeedStatus> call) {
+        loadFeed(
+                customer,
+                feedId,
+                Reply.Kind.NOT_FOUND,
+                call,
+                feed -> call.completeAfterBarrier(new Reply.Success<>(feed.toStatus())));
+    }
+
+    public void reviseFeed(
+            String customer, String feedId, String revisionId, FeedRevision revision, PendingCall<GroupStatus> call) {
+        Identifiers.checkRequestId("revision_id", revisionId);
+        FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
+        loadFeed(
+                customer,
+                feedId,
+                Reply.Kind.NOT_FOUND,
+                call,
+                feed -> groups.submit(
+                        customer,
+                        Revisions.createGroupId(feed.feed().getFeedId(), revisionId),
+                        Map.of(),
+                        Map.of(feedId, normalized),
+                        call));
+    }
+
+    public void getRevision(String customer, String feedId, String revisionId, PendingCall<GroupStatus> call) {
+        Identifiers.checkRequestId("revision_id", revisionId);
+        loadFeed(
+                customer,
+                feedId,
+                Reply.Kind.NOT_FOUND,
+                call,
+                feed -> groups.answerStored(
+                        customer, Revisions.createGroupId(feed.feed().getFeedId(), revisionId), call));
+    }
+
+    /** Quotes the new reservations in turn. As in any quote, they do not compete with each other for capacity. */
+    public void quoteRevision(String customer, String feedId, FeedRevision revision, PendingCall<FeedStatus> call) {
+        FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
+        loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
+            FeedPlanner.Plan plan = coordinator
+                    .getResolver()
+                    .resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));
+            FeedStatus.Builder quote = FeedStatus.newBuilder()
+                    .setFeed(Feed.newBuilder().setIntent(plan.intent()))
+                    .setReleaseCreditMicros(plan.releases().stream()
+                            .map(this::previewRelease)
+                            .mapToLong(Reservations::sumCreditsMicros)
+                            .sum());
+            if (plan.members().isEmpty()) {
+                call.completeAfterBarrier(new Reply.Success<>(quote.build()));
+                return;
+            }
+            RequestQueue.Permit permit = coordinator
+                    .getFlowControl()
+                    .admitQuotes(
+                            call, plan.members().getFirst(), 1, () -> quoteRevision(customer, feedId, revision, call));
+            if (permit != null) {
+                Diversity diversity = new Diversity(
+                        coordinator.getFeeds(),
+                        plan.members(),
+                        Lists.transform(plan.releases(), Reservation::getRequestId));
+                quoteNextMember(diversity, quote, permit, call);
+            }
+        });
+    }
+
+    /** Answers with the booked reservations as a release would leave them now. */
+    public void quoteRelease(String customer, String feedId, PendingCall<FeedStatus> call) {
+        loadFeed(
+                customer,
+                feedId,
+                Reply.Kind.CONFLICT,
+                call,
+                feed -> call.completeAfterBarrier(new Reply.Success<>(
+                        new FeedState(feed.feed(), Lists.transform(feed.listBooked(), this::previewRelease))
+                                .toStatus())));
+    }
+
+    public void releaseFeed(String customer, String feedId, PendingCall<FeedStatus> call) {
+        Runnable retry = () -> releaseFeed(customer, feedId, call);
+        loadFeed(customer, feedId, Reply.Kind.CONFLICT, call, feed -> {
+            if (customers.awaitOtherChange(customer, feed.feed().getFeedId(), call, retry)) {
+                return;
+            }
+            if (!feed.feed().getReleased()) {
+                coordinator.applyChanges(Group.newBuilder()
+                        .setCustomer(customer)
+                        .addAllReleasedRequestIds(Lists.transform(feed.listBooked(), Reservation::getRequestId))
+                        .addChanges(FeedChange.newBuilder()
+                                .setFeedId(feed.feed().getFeedId())
+                                .setRequestId(feedId)
+                                .setIntent(feed.getIntent())
+                                .setRevision(FeedRevision.newBuilder().setRelease(true)))
+                        .build());
+                retry.run();
+                return;
+            }
+            call.onTimeout(() -> call.runHandler(() -> getFeed(customer, feedId, call)));
+            feed.reservations().stream()
+                    .filter(member -> member.getPhase() == Reservation.Phase.RELEASING)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            member -> coordinator.startRelease(member).addListener(call, _ -> call.runHandler(retry)),
+                            () -> call.completeAfterBarrier(new Reply.Success<>(feed.toStatus())));
+        });
+    }
+
+    private void quoteNextMember(
+            Diversity diversity, FeedStatus.Builder result, RequestQueue.Permit permit, PendingCall<FeedStatus> call) {
+        List<Reservation> members = diversity.members();
+        Reservation member = members.get(result.getReservationsCount());
+        List<Route> primaryRoutes = diversity.listPrimaries(member).stream()
+                .map(members::indexOf)
+                .filter(index -> index < result.getReservationsCount())
+                .map(index -> Reservations.getRoute(result.getReservations(index)))
+                .toList();
+        boolean hasBackup = members.stream()
+                .anyMatch(other -> diversity.listPrimaries(other).contains(member));
+        Quote quote = new Quote(
+                coordinator,
+                member.toBuilder()
+                        .setRequestId(CustomerHandler.QUOTE_REQUEST_ID)
+                        .build(),
+                coordinator.getResolver().createRouteSearch(member, diversity, primaryRoutes, hasBackup),
+                permit);
+        quote.addListener(call, quoted -> {
+            result.addReservations(quoted);
+            if (quoted.hasRefusal() || result.getReservationsCount() == members.size()) {
+                call.succeed(result.build());
+            } else {
+                call.runHandler(() -> quoteNextMember(diversity, result, permit, call));
+            }
+        });
+        coordinator.startNegotiation(quote);
+    }
+
+    private Reservation previewRelease(Reservation booked) {
+        return Release.begin(
+                        coordinator.getLog(), booked, coordinator.getFeeds().getNowS())
+                .build();
+    }
+
+    /** {@code unconfirmedKind} is the failure for a request that is pending or refused, and so has started no feed. */
+    private void loadFeed(
+            String customer,
+            String feedId,
+            Reply.Kind unconfirmedKind,
+            PendingCall<?> call,
+            Consumer<FeedState> handler) {
+        Identifiers.checkRequestId("feed_id", feedId);
+        Feeds feeds = coordinator.getFeeds();
+        feeds.prefetch(
+                customer,
+                List.of(feedId),
+                () -> call.runHandler(() -> {
+                    Reservation member = feeds.findReservation(customer, feedId);
+                    Operation uncertain = member == null ? null : coordinator.findUncertainOperation(member);
+                    if (uncertain == null) {
+                        handler.accept(coordinator.getResolver().getFeed(customer, feedId, unconfirmedKind));
+                    } else {
+                        uncertain.addListener(call, _ -> loadFeed(customer, feedId, unconfirmedKind, call, handler));
+                    }
+                }));
+    }
+}

@@ -1,0 +1,297 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.HealthReport;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads feeds, and writes each in the log entry that changes its reservations. A feed of one undisturbed reservation has no row. */
+final class Feeds {
+    private final DomainState state;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final BrokerEnvironment environment;
+    private final FeedMigration migration;
+    private Runnable watchListener = () -> {};
+
+    Feeds(DomainState state, StoreReader reader, BrokerEnvironment environment) {
+        this.state = state;
+        this.log = reader.log();
+        this.reader = reader;
+        this.environment = environment;
+        this.migration = new FeedMigration(this, reader);
+        if (!isIndexed()) {
+            reader.scheduler().enqueue(migration::start);
+        }
+    }
+
+    /** {@code listener} runs whenever a feed is stored that must be looked at again. */
+    void setWatchListener(Runnable listener) {
+        watchListener = listener;
+    }
+
+    boolean isIndexed() {
+        return state.getHeader().getFeedsIndexed();
+    }
+
+    void checkIndexed() {
+        if (!isIndexed()) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "feed_id",
+                    "the stored reservations are being assigned to feeds after an upgrade");
+        }
+    }
+
+    long getNowS() {
+        return environment.getDomainTimeMs() / 1000;
+    }
+
+    @Nullable
+    Reservation findReservation(String customer, @Nullable String requestId) {
+        return requestId == null || requestId.isEmpty()
+                ? null
+                : log.findReservation(StoreKeys.createReservationKey(customer, requestId));
+    }
+
+    /** Omits those that this origin does not have. */
+    List<Reservation> listReservations(String customer, Collection<String> requestIds) {
+        return requestIds.stream()
+                .flatMap(requestId -> Stream.ofNullable(findReservation(customer, requestId)))
+                .toList();
+    }
+
+    /** Returns the feed of {@code member}, which was confirmed. */
+    FeedState getFeed(Reservation member) {
+        return FeedState.load(log::find, member);
+    }
+
+    /** Runs {@code task} once the reservations with {@code requestIds}, and their feeds, can be read without blocking. */
+    void prefetch(String customer, Collection<String> requestIds, Runnable task) {
+        prefetchReservations(customer, requestIds.stream(), () -> {
+            List<ByteString> feedKeys = listReservations(customer, requestIds).stream()
+                    .map(member -> StoreKeys.createFeedKey(customer, Reservations.getFeedId(member)))
+                    .distinct()
+                    .toList();
+            prefetchKeys(
+                    feedKeys.iterator(),
+                    () -> prefetchReservations(
+                            customer,
+                            feedKeys.stream()
+                                    .flatMap(key -> Stream.ofNullable(log.find(key, Feed.parser())))
+                                    .flatMap(feed -> feed.getRequestIdsList().stream()),
+                            task));
+        });
+    }
+
+    /**
+     * Appends the confirmation of {@code members}, and the revisions of {@code group}. The caller makes the records atomic.
+     *
+     * @return the reservations that these replace or release, which are stored as {@code RELEASING}
+     */
+    List<Reservation> appendConfirmation(Group group, List<Reservation> members) {
+        Map<String, FeedEditor> editorsByFeedId = new LinkedHashMap<>();
+        Function<Reservation, FeedEditor> getEditor = member ->
+                editorsByFeedId.computeIfAbsent(Reservations.getFeedId(member), _ -> new FeedEditor(getFeed(member)));
+        List<Reservation> releasing = new ArrayList<>();
+        // A feed starts before it changes, and a backup is compared with the primary that it will have.
+        for (Reservation pending : members.stream()
+                .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
+                .toList()) {
+            Reservation member = migration.assignFeed(pending).toBuilder()
+                    .setPhase(Reservation.Phase.CONFIRMED)
+                    .clearLockedFeedIds()
+                    .build();
+            List<Reservation> replaced =
+                    isChange(member) ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
+            log.append(LogRecord.newBuilder()
+                    .setReservation(member)
+                    .addAllRelatedReservations(replaced)
+                    .setConfirmation(true));
+            releasing.addAll(replaced);
+        }
+        for (String requestId : group.getReleasedRequestIdsList()) {
+            Reservation old = findReservation(group.getCustomer(), requestId);
+            if (old != null && Reservations.isBooked(old)) {
+                releasing.add(Release.begin(log, old, getNowS()).build());
+                getEditor.apply(old).putReservation(releasing.getLast());
+                log.append(LogRecord.newBuilder().addRelatedReservations(releasing.getLast()));
+            }
+        }
+
+        Set<String> revisedIds = new HashSet<>();
+        for (FeedChange change : group.getChangesList()) {
+            revisedIds.add(change.getFeedId());
+            appendRevision(group, change, members, releasing);
+            getEditor
+                    .apply(Objects.requireNonNull(findReservation(group.getCustomer(), change.getRequestId())))
+                    .applyChange(change, group.getGroupId());
+        }
+        boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
+        editorsByFeedId.forEach((feedId, editor) -> {
+            LogRecord.Builder record = createRecord(
+                    editor.buildState(),
+                    Event.newBuilder().setCause(reroute ? "reroute" : "").build());
+            if (revisedIds.contains(feedId) && !group.getGroupId().isEmpty()) {
+                record.getFeedBuilder()
+                        .addEvents(
+                                Event.newBuilder().setType(Event.Type.REVISED).setRequestId(feedId));
+            }
+            log.append(record);
+        });
+        return releasing;
+    }
+
+    /** Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it. */
+    LogRecord.Builder createRecord(Reservation reservation) {
+        if (!Reservations.wasConfirmed(reservation)
+                || (!isChange(reservation)
+                        && log.find(
+                                        StoreKeys.createFeedKey(reservation.getCustomer(), reservation.getRequestId()),
+                                        Feed.parser())
+                                == null)) {
+            return LogRecord.newBuilder().setReservation(reservation);
+        }
+        Reservation released = migration.assignFeed(reservation);
+        Reservation stored = log.findReservation(Reservations.createKey(released));
+        boolean known = stored != null && Reservations.wasConfirmed(stored);
+        if (stored != null && known && !Reservations.isBooked(stored)) {
+            return LogRecord.newBuilder().setReservation(released);
+        }
+        FeedEditor editor = new FeedEditor(getFeed(released));
+        List<Reservation> replaced = known
+                ? List.of()
+                : addMember(
+                        editor,
+                        released.toBuilder()
+                                .setPhase(Reservation.Phase.CONFIRMED)
+                                .build(),
+                        /* confirming= */ false);
+        Event.Builder cause = Event.newBuilder();
+        released.getDisruptionsList().stream()
+                .filter(Disruptions::isTermination)
+                .forEach(termination -> Disruptions.setCause(cause, termination));
+        LogRecord.Builder record = createRecord(editor.addRelease(released).buildState(), cause.build());
+        return record.setReservation(released).addAllRelatedReservations(replaced);
+    }
+
+    /** Returns a record that stores {@code reservation} with its feed, when {@code outage} is new or has been shortened. */
+    LogRecord.Builder createOutageRecord(Reservation reservation, Disruption outage, boolean isNew) {
+        Reservation impaired = migration.assignFeed(reservation);
+        FeedEditor editor = new FeedEditor(getFeed(impaired)).putReservation(impaired);
+        Event.Builder cause = Disruptions.setCause(Event.newBuilder(), outage);
+        LogRecord.Builder record = isNew
+                ? createRecord(editor.addOutage(outage).getState(), cause.build())
+                        .setImpairment(true)
+                : createRecord(editor.getState(), cause.setCause("outage_ended").build());
+        return record.clearRelatedReservations().setReservation(impaired);
+    }
+
+    /** Returns a record that stores {@code feed}, its changed booked reservations, and an event with {@code cause} for a change of its health. */
+    LogRecord.Builder createRecord(FeedState feed, Event cause) {
+        LogRecord.Builder record = LogRecord.newBuilder().setFeed(HealthReport.createRecord(feed, cause, getNowS()));
+        feed.listBooked().stream()
+                .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
+                .forEach(record::addRelatedReservations);
+        if (record.getFeed().getFeed().getWatch().hasDueS()) {
+            watchListener.run();
+        }
+        return record;
+    }
+
+    /** Returns whether {@code reservation} joins a feed, rather than starts one. */
+    static boolean isChange(Reservation reservation) {
+        return !reservation.getFeedId().isEmpty() || RequestSyntax.findReferencedId(reservation.getRequest()) != null;
+    }
+
+    /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
+    private void appendRevision(
+            Group group, FeedChange change, List<Reservation> members, List<Reservation> releasing) {
+        String groupId = Revisions.createGroupId(change.getFeedId(), Revisions.getChangeId(group.getGroupId()));
+        if (!group.getGroupId().isEmpty()
+                && log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), groupId)) == null) {
+            Predicate<Reservation> isInFeed =
+                    reservation -> Reservations.getFeedId(reservation).equals(change.getFeedId());
+            log.append(LogRecord.newBuilder()
+                    .setGroup(Group.newBuilder()
+                            .setCustomer(group.getCustomer())
+                            .setGroupId(groupId)
+                            .addChanges(change)
+                            .addAllRequestIds(members.stream()
+                                    .filter(isInFeed)
+                                    .map(Reservation::getRequestId)
+                                    .toList())
+                            .addAllReleasedRequestIds(releasing.stream()
+                                    .filter(isInFeed.and(
+                                            old -> old.getReplacedBy().isEmpty()))
+                                    .map(Reservation::getRequestId)
+                                    .toList())));
+        }
+    }
+
+    /** Returns the reservation whose release {@code member} begins, if any. */
+    private List<Reservation> addMember(FeedEditor editor, Reservation member, boolean confirming) {
+        Reservation old =
+                findReservation(member.getCustomer(), member.getRequest().getReplaces());
+        List<Reservation> releasing = old == null || !Reservations.isBooked(old)
+                ? List.of()
+                : List.of(Release.begin(log, old, member.getArrivalMs() / 1000)
+                        .setReplacedBy(member.getRequestId())
+                        .setReplacementReported(confirming)
+                        .build());
+        releasing.forEach(editor::putReservation);
+        editor.addMember(member, old);
+        return releasing;
+    }
+
+    private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {
+        prefetchKeys(
+                requestIds
+                        .map(requestId -> StoreKeys.createReservationKey(customer, requestId))
+                        .toList()
+                        .iterator(),
+                task);
+    }
+
+    private void prefetchKeys(Iterator<ByteString> keys, Runnable task) {
+        while (keys.hasNext()) {
+            ByteString key = keys.next();
+            if (!reader.isResident(key)) {
+                reader.prefetch(key, () -> prefetchKeys(keys, task));
+                return;
+            }
+        }
+        task.run();
+    }
+}

@@ -1,0 +1,195 @@
+package io.bwbroker.core.origin;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.feed.Revisions;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the requests and revisions of a group into the members and releases of its transaction. It throws {@link InvalidInputException}. */
+final class GroupPlan {
+    private final Coordinator coordinator;
+    private final RequestResolver resolver;
+    private final Feeds feeds;
+    private final Group.Builder group;
+    private final List<Reservation> members = new ArrayList<>();
+    /** The feeds that the confirmation writes, by ID. */
+    private final Map<String, FeedState> changedFeeds = new HashMap<>();
+
+    private long labelBytes;
+
+    /** It plans only what is missing: everything, or what no neighbour has returned in a recovery. */
+    GroupPlan(
+            Coordinator coordinator,
+            Group submitted,
+            Map<String, ReservationRequest> requests,
+            Map<String, FeedRevision> revisions) {
+        this.coordinator = coordinator;
+        this.resolver = coordinator.getResolver();
+        this.feeds = coordinator.getFeeds();
+        this.group = submitted.toBuilder();
+        addRequests(Maps.filterKeys(requests, id -> feeds.findReservation(submitted.getCustomer(), id) == null));
+        Group stored =
+                coordinator.getLog().findGroup(StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId()));
+        List<Reservation> recovered = stored == null
+                ? List.of()
+                : feeds.listReservations(group.getCustomer(), stored.getRequestIdsList()).stream()
+                        .filter(Reservation::hasIntent)
+                        .toList();
+        recovered.forEach(member -> group.addRequestIds(member.getRequestId()));
+        revisions.forEach((feedId, revision) -> {
+            if (Revisions.isRevisionId(group.getGroupId())) {
+                addRevision(feedId, revision, recovered);
+            } else {
+                runForElement("revisions", feedId, () -> addRevision(feedId, revision, recovered));
+            }
+        });
+        if (!members.isEmpty()) {
+            members.set(
+                    0,
+                    members.getFirst().toBuilder()
+                            .addAllLockedFeedIds(Lists.transform(group.getChangesList(), FeedChange::getFeedId))
+                            .build());
+        }
+        checkSize();
+    }
+
+    Group getGroup() {
+        return group.build();
+    }
+
+    List<Reservation> getMembers() {
+        return members;
+    }
+
+    /** Runs {@code action}, and names the element {@code id} of the body's array {@code arrayName} in its error. */
+    static void runForElement(String arrayName, String id, Runnable action) {
+        try {
+            action.run();
+        } catch (InvalidInputException e) {
+            throw e.withPrefix(arrayName + "[" + id + "].");
+        }
+    }
+
+    private void addRequests(Map<String, ReservationRequest> requests) {
+        List<Reservation> resolved = new ArrayList<>();
+        requests.forEach((requestId, request) -> runForElement(
+                "reservations",
+                requestId,
+                () -> resolved.add(resolver.resolveMember(group.getCustomer(), requestId, request).toBuilder()
+                        .setGroupId(group.getGroupId())
+                        .build())));
+        members.addAll(resolver.assignBackups(resolved));
+        Diversity diversity = new Diversity(feeds, members, List.of());
+        for (Reservation member : members) {
+            runForElement("reservations", member.getRequestId(), () -> {
+                checkConflicts(member);
+                diversity.checkDepth(member);
+                resolver.createRouteSearch(member, diversity, List.of(), false);
+            });
+            Reservation referenced =
+                    feeds.findReservation(group.getCustomer(), RequestSyntax.findReferencedId(member.getRequest()));
+            if (referenced != null) {
+                changedFeeds.computeIfAbsent(member.getFeedId(), _ -> feeds.getFeed(referenced));
+            }
+        }
+    }
+
+    /** An extension starts where its leg ends now, so no sibling may change that leg. */
+    private void checkConflicts(Reservation member) {
+        ReservationRequest request = member.getRequest();
+        for (Reservation other : members) {
+            boolean conflicts = request.hasExtendedRequestId()
+                    ? other.getFeedId().equals(member.getFeedId())
+                            && other.getLegId().equals(member.getLegId())
+                    : request.hasReplaces()
+                            && request.getReplaces().equals(other.getRequest().getReplaces());
+            if (conflicts && !other.equals(member)) {
+                throw new InvalidInputException(
+                        request.hasReplaces() ? "replaces" : "extends",
+                        "another member also changes " + RequestSyntax.findReferencedId(request));
+            }
+        }
+    }
+
+    private void addRevision(String requestId, FeedRevision revision, List<Reservation> recovered) {
+        FeedState feed = resolver.getFeed(group.getCustomer(), requestId, Reply.Kind.NOT_FOUND);
+        String feedId = feed.feed().getFeedId();
+        if (changedFeeds.put(feedId, feed) != null) {
+            throw new InvalidInputException("feed_id", "another element of the group also changes " + feedId);
+        }
+        if (!recovered.stream().allMatch(Reservations::wasConfirmed)) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE, "feed_id", "the revision of " + feedId + " is being recovered");
+        }
+        // A recovered member has brought its intent along, and extend_s must not apply twice.
+        FeedIntent intent =
+                recovered.stream().anyMatch(member -> member.getFeedId().equals(feedId))
+                        ? feed.getIntent()
+                        : Revisions.reviseIntent(feed.getIntent(), revision);
+        FeedPlanner.Plan plan = resolver.resolveRevision(feed, revision, intent);
+        for (Reservation member : plan.members()) {
+            String memberId = createRequestId(feed, member);
+            members.add(member.toBuilder()
+                    .setRequestId(memberId)
+                    .setGroupId(group.getGroupId())
+                    .build());
+            group.addRequestIds(memberId);
+        }
+        group.addAllReleasedRequestIds(Lists.transform(plan.releases(), Reservation::getRequestId))
+                .addChanges(FeedChange.newBuilder()
+                        .setFeedId(feedId)
+                        .setRequestId(requestId)
+                        .setRevision(revision)
+                        .setIntent(intent));
+        labelBytes += (feed.reservations().size() + 1L) * revision.getLabels().getSerializedSize();
+    }
+
+    /** Prefers an ID that the customer can predict. */
+    private String createRequestId(FeedState feed, Reservation member) {
+        boolean backup = !Reservations.isPrimary(member);
+        String requestId = member.getFeedId()
+                + (backup ? ":backup" : "")
+                + (backup && !feed.getIntent().containsBackups(member.getLegId())
+                        ? ""
+                        : ":" + Revisions.getChangeId(group.getGroupId()));
+        return Identifiers.isValidRequestId(requestId)
+                        && feeds.findReservation(group.getCustomer(), requestId) == null
+                        && !group.getRequestIdsList().contains(requestId)
+                ? requestId
+                : coordinator.createRequestId(group.getCustomer(), "revision-");
+    }
+
+    /** The confirmation may rewrite every reservation of the changed feeds, and writes each member up to twice. */
+    private void checkSize() {
+        InvalidInputException.checkRange(
+                "number of reservations", group.getRequestIdsCount(), 0, Limits.MAX_GROUP_SIZE);
+        long byteCount = labelBytes
+                + 2 * members.stream().mapToLong(Reservation::getSerializedSize).sum()
+                + 2
+                        * changedFeeds.values().stream()
+                                .mapToLong(feed -> feed.toStatus().getSerializedSize())
+                                .sum();
+        if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
+            throw new InvalidInputException(
+                    "body", "the change needs " + byteCount + " bytes in one log entry; split it");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.bwbroker.node.documents;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.node.json.Json;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.FeedStatus;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+
+/** Writes feeds, and the outcomes and quotes of their revisions. */
+public final class FeedDocuments {
+    private FeedDocuments() {}
+
+    public static void writeFeed(JsonGenerator json, String origin, FeedState state, long nowS) throws IOException {
+        Feed feed = state.feed();
+        FeedIntent intent = feed.getIntent();
+        json.writeStringField("feed_id", feed.getFeedId());
+        json.writeStringField("origin", origin);
+        writeLeg(json, "", intent.getPrimary());
+        Json.writeTime(json, "start", intent.getStartS());
+        Json.writeTime(json, "end", intent.getEndS());
+        json.writeBooleanField("backup", intent.getBackupsCount() > 0);
+        if (intent.getBackupsCount() > 0) {
+            writeLeg(
+                    json,
+                    "backup_",
+                    new TreeMap<>(intent.getBackupsMap()).firstEntry().getValue());
+        }
+        Reservation primary = state.findLast("");
+        if (primary != null && Requests.getEffective(primary).hasPath()) {
+            Json.writeStrings(json, "path", primary.getPathList());
+        }
+        if (feed.hasMaxPriceMicros()) {
+            json.writeNumberField("max_price_micros", feed.getMaxPriceMicros());
+        }
+        if (feed.hasReroutePercent()) {
+            json.writeNumberField("reroute_percent", feed.getReroutePercent());
+        }
+        ReservationDocuments.writeLabels(json, feed.getLabelsMap());
+        json.writeStringField("state", state.getState(nowS));
+        json.writeStringField("health", state.getHealth(nowS).name().toLowerCase(Locale.ROOT));
+        json.writeNumberField("net_micros", state.getNetMicros());
+        json.writeStringField("changed_by", feed.getChangedBy());
+        Json.writeTimeMs(json, "created_at", feed.getCreatedMs());
+        Json.writeStrings(
+                json,
+                "left_behind",
+                state.listLeftBehind(nowS).stream()
+                        .map(Reservation::getRequestId)
+                        .toList());
+        Json.writeObjects(
+                json,
+                "reservations",
+                state.reservations().stream()
+                        .filter(member -> member.getPhase() != Reservation.Phase.RELEASED)
+                        .toList(),
+                (_, member) -> ReservationDocuments.writeReservation(json, origin, member, nowS));
+    }
+
+    public static void writeRevision(JsonGenerator json, String origin, GroupStatus revision, long nowS)
+            throws IOException {
+        ReservationDocuments.writeOutcome(json, origin, revision);
+        if (revision.getFeedsCount() > 0) {
+            json.writeFieldName("feed");
+            Json.writeObject(
+                    json, revision.getFeeds(0), (_, feed) -> writeFeed(json, origin, new FeedState(feed), nowS));
+        }
+    }
+
+    /** {@code quote} has the revised intent, and the quotes of the new reservations up to the first that is refused. */
+    public static void writeQuote(JsonGenerator json, FeedStatus quote) throws IOException {
+        List<Reservation> members = quote.getReservationsList();
+        FeedIntent intent = quote.getFeed().getIntent();
+        Reservation.Builder sum = Reservation.newBuilder().setPhase(Reservation.Phase.CONFIRMED);
+        if (!members.isEmpty() && members.getLast().hasRefusal()) {
+            sum = members.getLast().toBuilder();
+        } else if (!members.isEmpty()) {
+            sum = members.getFirst().toBuilder()
+                    .setTotalMicros(members.stream()
+                            .mapToLong(Reservation::getTotalMicros)
+                            .sum())
+                    .setReplacedCreditMicros(members.stream()
+                            .mapToLong(Reservation::getReplacedCreditMicros)
+                            .sum());
+        }
+        if (!sum.hasRefusal()) {
+            sum.setReplacedCreditMicros(sum.getReplacedCreditMicros() + quote.getReleaseCreditMicros());
+        }
+        ReservationDocuments.writeQuote(
+                json,
+                sum.setSource(intent.getPrimary().getSource())
+                        .setDestination(intent.getPrimary().getDestination())
+                        .setMbps(intent.getPrimary().getMbps())
+                        .setStartS(intent.getStartS())
+                        .setEndS(intent.getEndS())
+                        .build());
+        Json.writeObjects(json, "reservations", members, (_, member) -> {
+            ReservationDocuments.writeQuote(json, member);
+            ReservationDocuments.writeRole(json, member);
+        });
+    }
+
+    private static void writeLeg(JsonGenerator json, String prefix, FeedLeg leg) throws IOException {
+        Json.writeUnlessEmpty(json, prefix + "source", leg.getSource());
+        Json.writeUnlessEmpty(json, prefix + "destination", leg.getDestination());
+        if (leg.hasMbps()) {
+            json.writeNumberField(prefix + "mbps", leg.getMbps());
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.bwbroker.node.documents;
+
+import io.bwbroker.node.json.JsonReader;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Path;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Parses the body of a revision. It checks types only; the broker validates the values. */
+public final class FeedRequests {
+    static final List<String> FIELDS = List.of(
+            "start",
+            "end",
+            "duration_s",
+            "extend_s",
+            "source",
+            "destination",
+            "mbps",
+            "path",
+            "backup",
+            "backup_source",
+            "backup_destination",
+            "backup_mbps",
+            "labels",
+            "max_price_micros",
+            "reroute_percent",
+            "max_total_micros",
+            "release",
+            "clear");
+
+    private FeedRequests() {}
+
+    public static FeedRevision parseRevision(byte[] bytes) {
+        return createRevision(JsonReader.parseBody(bytes, FIELDS));
+    }
+
+    static FeedRevision createRevision(JsonReader body) {
+        FeedRevision.Builder revision = FeedRevision.newBuilder();
+        for (String name : FIELDS) {
+            JsonReader field = body.getField(name);
+            if (field.isPresent()) {
+                copyField(name, field, revision);
+            }
+        }
+        // Generated clients send an empty list for a list that was not set.
+        return (revision.getPath().getLinksCount() == 0 ? revision.clearPath() : revision).build();
+    }
+
+    private static void copyField(String name, JsonReader field, FeedRevision.Builder revision) {
+        switch (name) {
+            case "start" -> revision.setStartS(field.getTimeS());
+            case "end" -> revision.setEndS(field.getTimeS());
+            case "duration_s" -> revision.setDurationS(field.getLong());
+            case "extend_s" -> revision.setExtendS(field.getLong());
+            case "source" -> revision.setSource(field.getString());
+            case "destination" -> revision.setDestination(field.getString());
+            case "mbps" -> revision.setMbps(field.getLong());
+            case "path" -> revision.setPath(Path.newBuilder().addAllLinks(field.getStrings()));
+            case "backup" -> revision.setBackup(field.getBoolean());
+            case "backup_source" -> revision.setBackupSource(field.getString());
+            case "backup_destination" -> revision.setBackupDestination(field.getString());
+            case "backup_mbps" -> revision.setBackupMbps(field.getLong());
+            case "labels" -> {
+                FeedRevision.Labels.Builder labels = revision.getLabelsBuilder();
+                field.getFieldNames()
+                        .forEach(
+                                key -> labels.putValues(key, field.getField(key).getString()));
+            }
+            case "max_price_micros" -> revision.setMaxPriceMicros(field.getLong());
+            case "reroute_percent" -> revision.setReroutePercent(ReservationRequests.getReroutePercent(field));
+            case "max_total_micros" -> revision.setMaxTotalMicros(field.getLong());
+            case "release" -> revision.setRelease(field.getBoolean());
+            case "clear" -> revision.addAllClearedFields(new TreeSet<>(field.getStrings()));
+            default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);
+        }
+    }
+}
