@@ -70,7 +70,11 @@ public final class NodeFeature implements Feature {
                 .forEach(RuntimeReflection::register);
         OPTIONAL_TYPES.forEach(RuntimeReflection::registerClassLookup);
 
-        listClasses(access, "org/rocksdb/").forEach(NodeFeature::allowJni);
+        for (Class<?> type : listClasses(access, "org/rocksdb/")) {
+            allowJni(type);
+            // The native library returns metadata in arrays.
+            RuntimeReflection.register(type.arrayType());
+        }
         for (Class<?> type : listClasses(access, "io/netty/internal/tcnative/")) {
             allowJni(type);
             RuntimeReflection.register(type);
