@@ -44,6 +44,13 @@ final class ParticipationTable {
         return List.copyOf(participationsByKey.values());
     }
 
+    /** Returns a copy of those that began at or before {@code maxStartMs}. It visits no younger participation. */
+    List<Participation> listStartedBy(long maxStartMs) {
+        return participationsByKey.values().stream()
+                .takeWhile(participation -> participation.startMs <= maxStartMs)
+                .toList();
+    }
+
     /** Returns the holds that have been unresolved for a whole deadline. It visits no younger participation. */
     Stream<Participation> streamStalled() {
         return participationsByKey.values().stream().takeWhile(this::isOld).filter(Participation::isHolding);

@@ -75,7 +75,7 @@ final class StallMonitor {
 
     private boolean checkParticipations() {
         long nowMs = environment.getMonotonicMs();
-        for (Participation participation : participations.listAll()) {
+        for (Participation participation : participations.listStartedBy(nowMs - Outbox.MIN_INTERVAL_MS)) {
             long idleMs = nowMs - participation.lastActivityMs;
             if (!participation.isHolding()) {
                 // The next COMMIT of the origin starts it again.

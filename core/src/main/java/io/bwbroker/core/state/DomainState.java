@@ -35,7 +35,7 @@ public final class DomainState {
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final Ledger ledger;
     private final LoadTable loads;
-    private final WitnessTable witnesses = new WitnessTable();
+    private final WitnessTable witnesses;
     private final OpenReservations openReservations;
     private final RecordApplier applier;
     private ActiveConfig config;
@@ -48,6 +48,7 @@ public final class DomainState {
         this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
         this.loads = new LoadTable(ledger);
         this.openReservations = new OpenReservations(store);
+        this.witnesses = new WitnessTable(store);
         this.applier = new RecordApplier(
                 this, header, loads, new LedgerWriter(header, witnesses, events), witnesses, openReservations, events);
         this.store = store;
@@ -60,7 +61,7 @@ public final class DomainState {
             header.mergeFrom(storedHeader);
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
-            witnesses.load(store);
+            witnesses.load();
             openReservations.load();
             events.load(store);
             configListener.accept(storedConfig);
@@ -168,9 +169,9 @@ public final class DomainState {
         return domainId;
     }
 
-    /** Writes the rows that each entry writes only once, after its last record: the witnesses and the header. */
+    /** Called after the last record of an entry. */
     void writeHeader(Transaction transaction) {
-        witnesses.writeRows(transaction);
+
         transaction.put(
                 Table.HEADER.getFirstKey(),
                 header.setFormatVersion(FORMAT_VERSION).build());

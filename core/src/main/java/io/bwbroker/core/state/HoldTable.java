@@ -5,9 +5,12 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Hold;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The unresolved holds of a domain, and their totals for each upstream neighbour. */
 public final class HoldTable {
@@ -27,18 +30,22 @@ public final class HoldTable {
 
     private static final Usage NO_USAGE = new Usage();
 
-    private final Map<Long, LoggedHold> holdsBySeq = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<LoggedHold> holdsBySeq =
+            new Long2ObjectHashMap<>(0, Hashing.DEFAULT_LOAD_FACTOR, /* shouldAvoidAllocation= */ false);
     private final Map<String, Usage> usageByNeighbour = new HashMap<>();
     /** The domain itself counts as the neighbour of the holds that it originates. */
     private int holdingNeighbourCount;
 
+    /** Returns a view, in no particular order. */
     public Collection<Hold> getHolds() {
         return Collections.unmodifiableCollection(Collections2.transform(holdsBySeq.values(), LoggedHold::toHold));
     }
 
-    /** As {@link #getHolds}, without building messages. */
-    public Collection<LoggedHold> getLoggedHolds() {
-        return Collections.unmodifiableCollection(holdsBySeq.values());
+    /** Returns a copy, oldest first. */
+    public List<LoggedHold> getLoggedHolds() {
+        return holdsBySeq.values().stream()
+                .sorted(Comparator.comparingLong(LoggedHold::getSeq))
+                .toList();
     }
 
     public Usage getUsage(String upstreamDomain) {

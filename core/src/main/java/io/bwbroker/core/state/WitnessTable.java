@@ -3,168 +3,172 @@ package io.bwbroker.core.state;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Projections;
-import io.bwbroker.core.model.store.KeyValueView;
+import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Witness;
 import io.bwbroker.proto.Witness.Kind;
-import java.util.ArrayList;
+import io.bwbroker.proto.WitnessOrBuilder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest segments of each border, which show a neighbour that it was rolled back. A session keeps the order of signals,
  * so a neighbour that knows the last one of each kind knows all. The others cover a signal that was queued or repeated.
+ * The rings have only durable segments, and reach the store at its checkpoints.
  */
 public final class WitnessTable {
     private static final int KIND_COUNT = Kind.values().length - 1;
     private static final int RING_SIZE = 4;
     public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
 
-    /** {@code witness} has only a segment, or the records of a commit. */
-    private record Entry(long holdSeq, Witness witness) {
-        static final Entry EMPTY = new Entry(0, Witness.getDefaultInstance());
+    /** Has either a segment or the records of a commit. */
+    private record Entry(long holdSeq, @Nullable Segment segment, ByteString holdRecord, ByteString commitRecord) {
+        static final Entry EMPTY = new Entry(Segment.getDefaultInstance());
 
         Entry(Segment segment) {
-            this(
-                    segment.getHold().getDecision().getSeq(),
-                    Witness.newBuilder().setSegment(segment).build());
+            this(segment.getHold().getDecision().getSeq(), segment, ByteString.EMPTY, ByteString.EMPTY);
+        }
+
+        Witness.Builder toWitness() {
+            return segment != null
+                    ? Witness.newBuilder().setSegment(segment)
+                    : Witness.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
         }
     }
 
-    /** The segments of one neighbour and kind, by their serial modulo the size. */
-    private static final class Ring {
-        final String neighbourId;
-        final Kind kind;
-        final ByteString[] keys = new ByteString[RING_SIZE];
-        final Entry[] entries = new Entry[RING_SIZE];
-        long lastSerial;
-        long writtenSerial;
+    /** The rings of one neighbour: for each kind, the entries by their serial modulo the size. */
+    private static final class Border {
+        final Entry[] entries = new Entry[MAX_SEGMENT_COUNT];
+        final long[] lastSerials = new long[KIND_COUNT];
+        final long[] writtenSerials = new long[KIND_COUNT];
 
-        Ring(String neighbourId, int kindNumber) {
-            this.neighbourId = neighbourId;
-            this.kind = Kind.forNumber(kindNumber);
+        Border() {
             Arrays.fill(entries, Entry.EMPTY);
-            Arrays.setAll(
-                    keys,
-                    index -> Table.WITNESS.createKey(ByteString.copyFromUtf8(neighbourId + '\0' + kindNumber + index)));
         }
 
-        void writeRows(Transaction transaction) {
-            for (long serial = Math.max(writtenSerial, lastSerial - RING_SIZE) + 1; serial <= lastSerial; serial++) {
-                Witness witness = entries[getIndex(serial)].witness.toBuilder()
-                        .setNeighbour(neighbourId)
-                        .setKind(kind)
-                        .setSerial(serial)
-                        .build();
-                transaction.put(keys[getIndex(serial)], witness);
-            }
-            writtenSerial = lastSerial;
+        Border(Border other) {
+            System.arraycopy(other.entries, 0, entries, 0, MAX_SEGMENT_COUNT);
+            System.arraycopy(other.lastSerials, 0, lastSerials, 0, KIND_COUNT);
+        }
+
+        void addEntry(int kind, Entry entry) {
+            boolean overtaken = (kind == Kind.INBOUND_VALUE || kind == Kind.OUTBOUND_VALUE)
+                    && entries[getIndex(kind, lastSerials[kind])].holdSeq > entry.holdSeq;
+            int ring = overtaken ? Kind.OVERTAKEN_VALUE : kind;
+            entries[getIndex(ring, ++lastSerials[ring])] = entry;
         }
     }
 
-    /** A rollback reverts every record that is not durable, so it leaves nothing to write. */
-    private record Reversal(WitnessTable table, Ring ring, Entry replaced) implements Runnable {
+    /** Runs when its record is durable. */
+    private record Addition(WitnessTable table, Border border, int kind, Entry entry) implements Runnable {
         @Override
         public void run() {
-            ring.entries[getIndex(ring.lastSerial--)] = replaced;
-            ring.writtenSerial = ring.lastSerial;
-            table.changedRings.clear();
+            table.pendingAdditions.removeFirst();
+            border.addEntry(kind, entry);
+            table.store.deferWrites(table.checkpointWriter);
         }
     }
 
-    private final List<Ring> changedRings = new ArrayList<>();
-    private final Map<String, List<Ring>> ringsByNeighbour = new HashMap<>();
+    private final KeyValueStore store;
+    private final Map<String, Border> bordersByNeighbour = new HashMap<>();
+    private final Deque<Addition> pendingAdditions = new ArrayDeque<>();
+    /** A rollback reverts every record that is not durable. */
+    private final Runnable rollbackAction = pendingAdditions::clear;
 
+    private final Runnable checkpointWriter = this::writeRows;
+
+    WitnessTable(KeyValueStore store) {
+        this.store = store;
+    }
+
+    /** Includes the segments of records that are not durable yet. */
     public List<Segment> listSegments(String neighbourId) {
-        return ringsByNeighbour.getOrDefault(neighbourId, List.of()).stream()
-                .flatMap(ring -> Arrays.stream(ring.entries))
-                .map(entry -> getSegment(entry.witness))
+        Border durable = getBorder(neighbourId);
+        Border border = new Border(durable);
+        for (Addition addition : pendingAdditions) {
+            if (addition.border == durable) {
+                border.addEntry(addition.kind, addition.entry);
+            }
+        }
+        return Arrays.stream(border.entries)
+                .map(entry -> getSegment(entry.toWitness()))
                 .filter(Segment::hasHold)
                 .toList();
     }
 
-    void load(KeyValueView store) {
+    void load() {
         store.scan(Table.WITNESS.getFirstKey(), Table.WITNESS.getEndKey(), Witness.parser(), witness -> {
-            Ring ring = getRing(witness.getNeighbour(), witness.getKind());
-            ring.entries[getIndex(witness.getSerial())] = new Entry(getSegment(witness));
-            ring.lastSerial = Math.max(ring.lastSerial, witness.getSerial());
-            ring.writtenSerial = ring.lastSerial;
+            Border border = getBorder(witness.getNeighbour());
+            int kind = witness.getKindValue();
+            border.entries[getIndex(kind, witness.getSerial())] = new Entry(getSegment(witness));
+            border.lastSerials[kind] = Math.max(border.lastSerials[kind], witness.getSerial());
+            border.writtenSerials[kind] = border.lastSerials[kind];
             return true;
         });
     }
 
-    /** Writes what the records of one entry have left in the rings. */
-    void writeRows(Transaction transaction) {
-        for (int i = 0; i < changedRings.size(); i++) {
-            changedRings.get(i).writeRows(transaction);
-        }
-        changedRings.clear();
-    }
-
     void addCommit(LoggedHold logged, ByteString commitRecord, Transaction transaction) {
-
-        Entry entry = new Entry(
-                logged.getSeq(),
-                Witness.newBuilder()
-                        .setHoldRecord(logged.getRecord())
-                        .setCommitRecord(commitRecord)
-                        .build());
-        addCommit(logged.getUpstreamDomain(), Kind.INBOUND, entry, transaction);
-        addCommit(logged.getDownstreamDomain(), Kind.OUTBOUND, entry, transaction);
+        Entry entry = new Entry(logged.getSeq(), null, logged.getRecord(), commitRecord);
+        addEntry(logged.getUpstreamDomain(), Kind.INBOUND_VALUE, entry, transaction);
+        addEntry(logged.getDownstreamDomain(), Kind.OUTBOUND_VALUE, entry, transaction);
     }
 
     void addRelease(Segment segment, Transaction transaction) {
-        put(segment.getHold().getUpstreamDomain(), Kind.RELEASED, new Entry(segment), transaction);
+        addEntry(segment.getHold().getUpstreamDomain(), Kind.RELEASED_VALUE, new Entry(segment), transaction);
     }
 
     void addCredit(Segment segment, Transaction transaction) {
-        put(segment.getHold().getDownstreamDomain(), Kind.CREDITED, new Entry(segment), transaction);
+        addEntry(segment.getHold().getDownstreamDomain(), Kind.CREDITED_VALUE, new Entry(segment), transaction);
     }
 
-    private void addCommit(String neighbourId, Kind kind, Entry entry, Transaction transaction) {
+    private void addEntry(String neighbourId, int kind, Entry entry, Transaction transaction) {
         if (!neighbourId.isEmpty()) {
-            Ring ring = getRing(neighbourId, kind);
-            boolean overtaken = ring.entries[getIndex(ring.lastSerial)].holdSeq > entry.holdSeq;
-            put(neighbourId, overtaken ? Kind.OVERTAKEN : kind, entry, transaction);
+            Addition addition = new Addition(this, getBorder(neighbourId), kind, entry);
+            pendingAdditions.add(addition);
+            transaction.onRollback(rollbackAction);
+            transaction.onDurable(addition);
         }
     }
 
-    private void put(String neighbourId, Kind kind, Entry entry, Transaction transaction) {
-        if (neighbourId.isEmpty()) {
-            return;
-        }
-        Ring ring = getRing(neighbourId, kind);
-        if (ring.writtenSerial == ring.lastSerial) {
-            changedRings.add(ring);
-        }
-        int index = getIndex(++ring.lastSerial);
-        transaction.onRollback(new Reversal(this, ring, ring.entries[index]));
-        ring.entries[index] = entry;
+    private void writeRows() {
+        bordersByNeighbour.forEach((neighbourId, border) -> {
+            for (int kind = 0; kind < KIND_COUNT; kind++) {
+                long lastSerial = border.lastSerials[kind];
+                for (long serial = Math.max(border.writtenSerials[kind], lastSerial - RING_SIZE) + 1;
+                        serial <= lastSerial;
+                        serial++) {
+                    store.put(
+                            Table.WITNESS.createKey(
+                                    ByteString.copyFromUtf8(neighbourId + '\0' + kind + serial % RING_SIZE)),
+                            border.entries[getIndex(kind, serial)]
+                                    .toWitness()
+                                    .setNeighbour(neighbourId)
+                                    .setKindValue(kind)
+                                    .setSerial(serial)
+                                    .build());
+                }
+                border.writtenSerials[kind] = lastSerial;
+            }
+        });
     }
 
-    private Ring getRing(String neighbourId, Kind kind) {
-        return ringsByNeighbour
-                .computeIfAbsent(neighbourId, WitnessTable::createRings)
-                .get(kind.getNumber());
+    private Border getBorder(String neighbourId) {
+        return bordersByNeighbour.computeIfAbsent(neighbourId, _ -> new Border());
     }
 
-    private static List<Ring> createRings(String neighbourId) {
-        return IntStream.range(0, KIND_COUNT)
-                .mapToObj(kindNumber -> new Ring(neighbourId, kindNumber))
-                .toList();
-    }
-
-    private static Segment getSegment(Witness witness) {
+    private static Segment getSegment(WitnessOrBuilder witness) {
         return witness.getHoldRecord().isEmpty()
                 ? witness.getSegment()
                 : Projections.decodeSegment(witness.getHoldRecord(), witness.getCommitRecord());
     }
 
-    private static int getIndex(long serial) {
-        return (int) (serial % RING_SIZE);
+    private static int getIndex(int kind, long serial) {
+        return kind * RING_SIZE + (int) (serial % RING_SIZE);
     }
 }

@@ -6,7 +6,9 @@ import com.google.protobuf.Parser;
 import io.bwbroker.core.model.store.KeyValueView;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,7 +46,7 @@ public final class RocksStore implements ReplicaStore {
     private volatile Database database;
     private HighWaterMarks marks;
     private WriteBuffer buffer = new WriteBuffer();
-    private @Nullable Runnable deferredWriter;
+    private final Deque<Runnable> deferredWriters = new ArrayDeque<>();
     private LogPosition appliedPosition;
     private long queuedByteCount;
     private boolean hasUnmarkedWrites;
@@ -166,15 +168,15 @@ public final class RocksStore implements ReplicaStore {
 
     @Override
     public void deferWrites(Runnable newWriter) {
-        deferredWriter = newWriter;
+        if (!deferredWriters.contains(newWriter)) {
+            deferredWriters.add(newWriter);
+        }
         hasUnmarkedWrites = true;
     }
 
     /** The deferred writes belong to the entries that have been applied, so they need no further mark. */
     private void runDeferredWrites() {
-        Runnable task = deferredWriter;
-        if (task != null) {
-            deferredWriter = null;
+        for (Runnable task = deferredWriters.poll(); task != null; task = deferredWriters.poll()) {
             boolean unmarked = hasUnmarkedWrites;
             task.run();
             hasUnmarkedWrites = unmarked;
@@ -309,7 +311,7 @@ public final class RocksStore implements ReplicaStore {
         database = newDatabase;
         marks = newDatabase.readMarks();
         buffer = new WriteBuffer();
-        deferredWriter = null;
+        deferredWriters.clear();
         queuedBatches.clear();
         queuedByteCount = 0;
         lastLookup = null;

@@ -33,7 +33,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     private final Set<ByteString> prefetchedKeys = new HashSet<>();
     private List<Write> entryWrites;
 
-    /** The last value of each of the ledger's own keys, because a replica may write a checkpoint in the middle of an entry too. */
+    /** The last value of each of the keys of the ledger and the witnesses, because a replica may write a checkpoint in the middle of an entry too. */
     private final Map<ByteString, Write> ledgerWrites = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
     private final List<Supplier<List<Write>>> entryEffects = new ArrayList<>();
@@ -135,7 +135,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     private void recordWrite(ByteString key, MessageLite value) {
         verify(entryWrites != null, "%s wrote key=%s outside applyEntry", node, key);
         Write write = new Write(key, value);
-        if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)) {
+        if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0) || Table.WITNESS.containsKey(key)) {
             ledgerWrites.put(key, write);
         } else {
             entryWrites.add(write);

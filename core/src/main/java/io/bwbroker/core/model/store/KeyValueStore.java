@@ -25,7 +25,7 @@ public interface KeyValueStore extends KeyValueView {
 
     /**
      * Runs {@code writer}, which completes the writes so far, at the next checkpoint: before a scan, a snapshot or a write to the
-     * disk. It replaces a writer that has not run yet.
+     * disk. A writer that is deferred repeatedly runs once.
      */
     default void deferWrites(Runnable writer) {
         writer.run();
