@@ -49,12 +49,17 @@
     <data name="offers" id="6" type="ShortBytes" description="This domain's offer, without a MAC."/>
     <data name="extension" id="7" type="LongBytes" description="A Hold with only context, replacement and overlaps."/>
   </sbe:message>
+  <!-- At the origin, an empty extension means that the open request becomes COMMITTING with the hold's path and the offers' prices. -->
   <sbe:message name="CommitRecord" id="2">
     <field name="holdSeq" id="10" type="int64"/>
     <field name="timeMs" id="2" type="int64"/>
     <data name="offers" id="6" type="ShortBytes" description="Those of the downstream domains."/>
     <data name="receipts" id="11" type="LongBytes" description="Each preceded by its length as an int32."/>
     <data name="extension" id="7" type="LongBytes" description="A LogRecord with only reservations."/>
+  </sbe:message>
+  <sbe:message name="RequestRecord" id="4">
+    <data name="reservationKey" id="20" type="ShortBytes"/>
+    <data name="reservation" id="21" type="LongBytes" description="An UNDECIDED Reservation that changes no other."/>
   </sbe:message>
   <sbe:message name="CompletionRecord" id="3">
     <data name="reservationKey" id="20" type="ShortBytes"/>

@@ -214,13 +214,8 @@ public final class Coordinator implements OriginListener {
 
     /** Records {@code members}, which are undecided, and negotiates them. {@code group} is null for a single request. */
     Transaction startTransaction(@Nullable Group group, List<Reservation> members, RequestQueue.Permit permit) {
-        log.appendAtomically(() -> {
-            if (group != null) {
-                log.append(LogRecord.newBuilder().setGroup(group));
-            }
-            members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member)));
-        });
         Transaction transaction = new Transaction(this, group, members);
+        transaction.appendRequests();
         transaction.negotiate(permit);
         return transaction;
     }

@@ -127,7 +127,7 @@ final class Transaction {
     private boolean inherited;
     private int committedCount;
 
-    /** {@code reservations} are in the log, all undecided or all committing. */
+    /** {@code reservations} are all undecided or all committing. */
     Transaction(Coordinator coordinator, @Nullable Group group, List<Reservation> reservations) {
         this.coordinator = coordinator;
         this.log = coordinator.getLog();
@@ -146,6 +146,27 @@ final class Transaction {
 
     long getStartMs() {
         return startMs;
+    }
+
+    /** Returns whether it is one request without a path of its own, which changes no other reservation. */
+    private boolean isPlain() {
+        Reservation reservation = members.getFirst().reservation;
+        return group == null
+                && !Feeds.isChange(reservation)
+                && !reservation.getRequest().hasPath();
+    }
+
+    void appendRequests() {
+        if (isPlain()) {
+            log.append(RecordCodec.encodeRequest(members.getFirst().key, members.getFirst().reservation));
+            return;
+        }
+        log.appendAtomically(() -> {
+            if (group != null) {
+                log.append(LogRecord.newBuilder().setGroup(group));
+            }
+            members.forEach(member -> log.append(LogRecord.newBuilder().setReservation(member.reservation)));
+        });
     }
 
     boolean isDecided() {
@@ -292,7 +313,11 @@ final class Transaction {
                 .build();
         coordinator
                 .getParticipant()
-                .decideAttempt(vote.local, vote.offers, LogRecord.newBuilder().setReservation(member.reservation));
+                .decideAttempt(
+                        vote.local,
+                        vote.offers,
+                        member.reservation,
+                        isPlain() && member.reservation.getEarlierRefusalsCount() == 0);
         member.openSignal(vote.local, Signal.Type.COMMIT);
     }
 

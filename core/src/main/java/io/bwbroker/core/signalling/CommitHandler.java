@@ -3,6 +3,7 @@ package io.bwbroker.core.signalling;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
@@ -10,6 +11,7 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.Objects;
@@ -33,29 +35,36 @@ record CommitHandler(
                 sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
-            appendCommit(participation, offers, ReceiptSealer.limitSize(receipts), LogRecord.newBuilder());
+            appendCommit(participation, offers, ReceiptSealer.limitSize(receipts), null, false);
         }
         forwardCommit(local);
     }
 
-    /** Adds the commit to {@code record}. The price is that of the hold, whatever {@code offers} says of it. */
+    /** {@code decided} is null unless this domain is the origin. The price is that of the hold, whatever {@code offers} says of it. */
     void appendCommit(
-            Participation participation, OfferList offers, ReceiptList upstreamReceipts, LogRecord.Builder record) {
+            Participation participation,
+            OfferList offers,
+            ReceiptList upstreamReceipts,
+            @Nullable Reservation decided,
+            boolean derivable) {
         if (participation.hold.getExtension().hasContext()) {
             releases.releaseIfUntracked(participation.hold.toHold());
         }
-        participation.receipts = addOwnReceipt(participation, offers.dropFirst(), upstreamReceipts, record);
+        participation.receipts = addOwnReceipt(participation, offers.dropFirst(), upstreamReceipts, decided);
         participation.downstreamOffers = offers.dropFirst();
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
-        participation.entry = log.append(RecordCodec.encodeCommit(
+        LoggedCommit commit = RecordCodec.encodeCommit(
                 participation.hold.getSeq(),
                 environment.getDomainTimeMs(),
                 participation.downstreamOffers,
                 participation.receipts,
-                record.hasReservation() ? record.build() : LogRecord.getDefaultInstance()));
+                decided == null || derivable
+                        ? LogRecord.getDefaultInstance()
+                        : LogRecord.newBuilder().setReservation(decided).build());
+        participation.entry = log.append(decided == null ? commit : commit.withDecided(decided));
         participation.entry.markAwaited();
-        if (!record.getReservation().getGroupId().isEmpty()) {
+        if (decided != null && !decided.getGroupId().isEmpty()) {
             // A later leader cannot derive a group's decision from the holds of one member, so COMMIT waits for it.
             participation.holdEntry = participation.entry;
         }
@@ -110,15 +119,12 @@ record CommitHandler(
             Participation participation,
             OfferList downstreamOffers,
             ReceiptList upstreamReceipts,
-            LogRecord.Builder record) {
+            @Nullable Reservation decided) {
         if (participation.local.isLast()) {
             return upstreamReceipts;
         }
-        return upstreamReceipts.withReceipt(commitReceipts.createReceipt(
-                participation.local,
-                participation.hold,
-                downstreamOffers,
-                record.hasReservation() ? record.getReservation() : null));
+        return upstreamReceipts.withReceipt(
+                commitReceipts.createReceipt(participation.local, participation.hold, downstreamOffers, decided));
     }
 
     /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */

@@ -18,6 +18,7 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.List;
 import java.util.Objects;
@@ -118,11 +119,11 @@ public final class Participant implements NeighbourListener {
         }
     }
 
-    /** Appends the origin's decision, in {@code record} with the new value of the reservation. */
-    public void decideAttempt(LocalAttempt local, List<Offer> offers, LogRecord.Builder record) {
+    /** Appends the origin's decision. {@code derivable} means that {@code decided} adds only its path and prices to the request. */
+    public void decideAttempt(LocalAttempt local, List<Offer> offers, Reservation decided, boolean derivable) {
         Participation participation =
                 Objects.requireNonNull(participations.find(local.getAttemptKey()), "the origin has no hold");
-        commits.appendCommit(participation, OfferList.copyOf(offers), ReceiptList.EMPTY, record);
+        commits.appendCommit(participation, OfferList.copyOf(offers), ReceiptList.EMPTY, decided, derivable);
 
         holds.scheduleQueueCheck();
     }

@@ -7,6 +7,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
@@ -184,7 +185,7 @@ public final class LeaderLog {
     public <T extends MessageLite> @Nullable T find(ByteString key, Parser<T> parser) {
         MessageLite row = findInMemory(key);
         if (row != null) {
-            return (T) row;
+            return (T) EncodedMessage.decode(row);
         }
         row = store.get(key, parser);
         if (row != null) {

@@ -1,9 +1,17 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bwbroker.core.model.codec.EncodedMessage;
+import io.bwbroker.core.model.codec.LoggedCommit;
+import io.bwbroker.core.model.codec.LoggedHold;
+import io.bwbroker.core.model.codec.LoggedRecord;
+import io.bwbroker.core.model.codec.ReservationCodec;
+import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -23,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * those that are releasing or that a recovery has returned, so only the store lists them.
  */
 public final class OpenReservations {
-    private final Map<ByteString, Reservation> reservationsByKey = new LinkedHashMap<>();
+    /** A plain reservation is an {@link EncodedMessage}, which a follower never parses. */
+    private final Map<ByteString, MessageLite> reservationsByKey = new LinkedHashMap<>();
     /** For each feed or reservation, the keys of the open requests that change it. Only a group has several. */
     private final SetMultimap<ByteString, ByteString> undecidedChanges = LinkedHashMultimap.create();
 
@@ -51,11 +60,13 @@ public final class OpenReservations {
     }
 
     public Collection<Reservation> listAll() {
-        return Collections.unmodifiableCollection(reservationsByKey.values());
+        return Collections.unmodifiableCollection(
+                Collections2.transform(reservationsByKey.values(), row -> (Reservation) EncodedMessage.decode(row)));
     }
 
     public @Nullable Reservation find(ByteString key) {
-        return reservationsByKey.get(key);
+        MessageLite row = reservationsByKey.get(key);
+        return row == null ? null : (Reservation) EncodedMessage.decode(row);
     }
 
     /** Returns the key of an open request that replaces or extends the reservation with {@code key}. */
@@ -76,20 +87,35 @@ public final class OpenReservations {
     }
 
     void load() {
-        store.scan(
-                Table.OPEN_RESERVATION.getFirstKey(),
-                Table.OPEN_RESERVATION.getEndKey(),
-                Reservation.parser(),
-                reservation -> {
-                    setOpen(
-                            StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId()),
-                            reservation);
-                    return true;
-                });
+        for (Reservation request : new History(store).listRows(Table.OPEN_RESERVATION, Reservation.parser())) {
+            ByteString key = StoreKeys.createReservationKey(request.getCustomer(), request.getRequestId());
+            setOpen(
+                    key,
+                    Objects.requireNonNull(store.get(key, Reservation.parser()), "an open reservation has no row"));
+        }
     }
 
-    /** Returns the reservation in its final phase. */
+    void addRequest(LoggedRecord.Request request, Transaction transaction) {
+        writeRow(request.reservationKey(), request.reservation(), true, transaction);
+    }
+
+    /** Applies a commit at the origin that does not repeat its reservation. */
+    void decideRequest(LoggedHold hold, LoggedCommit commit, Transaction transaction) {
+        ByteString key = StoreKeys.createReservationKey(
+                hold.getAttempt().getCustomer(), hold.getAttempt().getRequestId());
+        MessageLite undecided =
+                Objects.requireNonNull(reservationsByKey.get(key), "the decided reservation is not open");
+        writeRow(key, ReservationCodec.appendDecision(undecided, hold, commit), true, transaction);
+    }
+
+    /** Returns the reservation in its final phase. Of a plain one it returns only what its event needs. */
     Reservation complete(ByteString key, Transaction transaction) {
+        if (reservationsByKey.get(key) instanceof EncodedMessage committing) {
+            writeRow(key, ReservationCodec.confirmDecision(committing), false, transaction);
+            return StoreKeys.parseReservationKey(key)
+                    .setPhase(Reservation.Phase.CONFIRMED)
+                    .build();
+        }
         // Format version 2 also completes the reservations of a recovery in this way.
         Reservation open = Objects.requireNonNullElseGet(
                 find(key), () -> Objects.requireNonNull(store.get(key, Reservation.parser())));
@@ -108,7 +134,6 @@ public final class OpenReservations {
      */
     boolean put(Reservation reservation, boolean mayBeRecovered, Transaction transaction) {
         ByteString key = StoreKeys.createReservationKey(reservation.getCustomer(), reservation.getRequestId());
-        ByteString openKey = Table.OPEN_RESERVATION.createKey(key);
         Reservation.Phase phase = reservation.getPhase();
         boolean open = phase == Reservation.Phase.UNDECIDED
                 || (phase == Reservation.Phase.COMMITTING && !mayBeRecovered && find(key) != null);
@@ -122,32 +147,38 @@ public final class OpenReservations {
         } else if (phase == Reservation.Phase.RELEASED || mayBeRecovered) {
             transaction.delete(Table.UNACKNOWLEDGED_RESERVATION.createKey(key));
         }
-        Reservation previous = setOpen(key, open ? reservation : null);
-        transaction.onRollback(() -> setOpen(key, previous));
-        if (previous != null) {
-            transaction.delete(openKey);
-        }
-        if (open) {
-            transaction.put(key, reservation);
-            transaction.insert(openKey, reservation);
-        } else {
-            transaction.putFinal(key, reservation);
-        }
+        boolean wasOpen = writeRow(key, reservation, open, transaction);
         if (reservation.getDisruptionsCount() > 0) {
             transaction.delete(Table.IMPAIRED_RESERVATION.createKey(key));
+        }
+        return wasOpen;
+    }
+
+    /** Returns whether the reservation was open. */
+    private boolean writeRow(ByteString key, MessageLite row, boolean open, Transaction transaction) {
+        MessageLite previous = setOpen(key, open ? row : null);
+        transaction.onRollback(() -> setOpen(key, previous));
+        if (open) {
+            transaction.put(key, row);
+        } else {
+            transaction.putFinal(key, row);
+        }
+        if (open && previous == null) {
+            transaction.insert(Table.OPEN_RESERVATION.createKey(key), row);
+        } else if (!open && previous != null) {
+            transaction.delete(Table.OPEN_RESERVATION.createKey(key));
         }
         return previous != null;
     }
 
-    private @Nullable Reservation setOpen(ByteString key, @Nullable Reservation reservation) {
-        Reservation previous =
-                reservation == null ? reservationsByKey.remove(key) : reservationsByKey.put(key, reservation);
-        if (previous != null) {
-            for (ByteString changedKey : listChangedKeys(previous)) {
+    private @Nullable MessageLite setOpen(ByteString key, @Nullable MessageLite row) {
+        MessageLite previous = row == null ? reservationsByKey.remove(key) : reservationsByKey.put(key, row);
+        if (previous instanceof Reservation reservation) {
+            for (ByteString changedKey : listChangedKeys(reservation)) {
                 undecidedChanges.remove(changedKey, key);
             }
         }
-        if (reservation != null && reservation.getPhase() != Reservation.Phase.RELEASING) {
+        if (row instanceof Reservation reservation && reservation.getPhase() != Reservation.Phase.RELEASING) {
             for (ByteString changedKey : listChangedKeys(reservation)) {
                 undecidedChanges.put(changedKey, key);
             }

@@ -41,7 +41,14 @@ record RecordApplier(
         if (record instanceof LoggedHold hold) {
             applyHold(hold, transaction);
         } else if (record instanceof LoggedCommit commit) {
-            applyCommit(commit, transaction);
+            LoggedHold hold = applyCommit(commit, transaction);
+            if (commit.getExtension() != LogRecord.getDefaultInstance()) {
+                applyMessage(commit.getExtension(), transaction);
+            } else if (hold.getAttempt().isOrigin()) {
+                openReservations.decideRequest(hold, commit, transaction);
+            }
+        } else if (record instanceof LoggedRecord.Request request) {
+            openReservations.addRequest(request, transaction);
         } else if (record instanceof LoggedRecord.Completion completion) {
             applyCompletion(completion.reservationKey(), transaction);
         } else {
@@ -129,14 +136,10 @@ record RecordApplier(
         ledger.appendHold(hold, transaction);
     }
 
-    private void applyCommit(LoggedCommit commit, Transaction transaction) {
-        ledger.appendCommit(
-                loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction),
-                commit.getRecord(),
-                transaction);
-        if (commit.getExtension() != LogRecord.getDefaultInstance()) {
-            applyMessage(commit.getExtension(), transaction);
-        }
+    private LoggedHold applyCommit(LoggedCommit commit, Transaction transaction) {
+        LoggedHold hold = loads.resolveHold(commit.getHoldSeq(), Transition.COMMIT, transaction);
+        ledger.appendCommit(hold, commit.getRecord(), transaction);
+        return hold;
     }
 
     private void applyCompletion(ByteString reservationKey, Transaction transaction) {

@@ -50,6 +50,24 @@ class BrokerTest {
     }
 
     @Test
+    void followerDerivesTheReservationThatTheLeaderAnswers() {
+        Reservation plain = reserve("1" + "r".repeat(127), createRequest(1000).putLabels("match", "Málaga"));
+        Reservation local = reserve("2", createRequest(1000).setDestination("other-a"));
+        Reservation routed = reserve(
+                "3",
+                createRequest(1000).setPath(Path.newBuilder().addLinks("a.b").addLinks("b.z")));
+        setCapacity("b", "b.z", 2000);
+        Reservation diverted = reserve("4", createRequest(1000));
+
+        List<Reservation> stored = new ArrayList<>();
+        federation.getHistory("a").scanReservations("jelvane", "", stored::add);
+        assertThat(stored)
+                .containsExactly(plain, local, routed, diverted)
+                .allMatch(reservation -> reservation.getPhase() == Reservation.Phase.CONFIRMED);
+        assertThat(diverted.getEarlierRefusalsList()).hasSize(1);
+    }
+
+    @Test
     void reservesBetweenTwoSitesOfOneDomain() {
         assertThat(reserve("r", createRequest(1000).setDestination("other-a")).getTotalMicros())
                 .isEqualTo(1100);

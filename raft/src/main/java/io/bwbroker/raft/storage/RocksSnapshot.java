@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.EncodedMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -64,7 +65,7 @@ final class RocksSnapshot implements StoreSnapshot {
         byte[] value = change.serializedValue();
         MessageLite message = change.message();
         if (message != null) {
-            return (T) message;
+            return (T) EncodedMessage.decode(message);
         }
         return value == null ? null : parseValue(database, value, parser);
     }

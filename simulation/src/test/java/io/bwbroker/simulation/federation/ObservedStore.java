@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Projections;
@@ -103,7 +104,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     public void put(ByteString key, MessageLite value) {
         // Only the leader rewrites the unchanged header for a read barrier.
 
-        if (!value.equals(delegate.get(key, value.getParserForType()))) {
+        if (!EncodedMessage.decode(value).equals(delegate.get(key, value.getParserForType()))) {
             recordWrite(key, value);
         }
         delegate.put(key, value);
@@ -134,7 +135,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
 
     private void recordWrite(ByteString key, MessageLite value) {
         verify(entryWrites != null, "%s wrote key=%s outside applyEntry", node, key);
-        Write write = new Write(key, value);
+        Write write = new Write(key, EncodedMessage.decode(value));
         if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0) || Table.WITNESS.containsKey(key)) {
             ledgerWrites.put(key, write);
         } else {

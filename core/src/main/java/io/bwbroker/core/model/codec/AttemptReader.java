@@ -1,9 +1,11 @@
 package io.bwbroker.core.model.codec;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Attempt;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
 /** Reads a serialized {@link Attempt} in one pass. A string is represented by the offset of its length in {@code bytes}. */
@@ -18,8 +20,8 @@ final class AttemptReader {
     final long startS;
     final long endS;
     final long arrivalMs;
-    private final int firstDomain;
-    private final int firstLink;
+    final int firstDomain;
+    final int firstLink;
     private final int linkCount;
     private final int customer;
     private final int requestId;
@@ -117,6 +119,15 @@ final class AttemptReader {
         return new String(bytes, getStart(requestId), getLength(requestId), StandardCharsets.ISO_8859_1);
     }
 
+    /** Returns the size of the links with their tags. */
+    int getLinkFieldBytes() {
+        return customer - firstLink;
+    }
+
+    void writeName(int fieldNumber, int name, CodedOutputStream output) throws IOException {
+        output.writeByteArray(fieldNumber, bytes, name + 1, bytes[name]);
+    }
+
     private String getName(int first, int index) {
         int name = first;
         for (int count = 0; count < index; count++) {
@@ -126,7 +137,7 @@ final class AttemptReader {
     }
 
     /** Returns the string that follows {@code string} in a repeated field. */
-    private int getNext(int string) {
+    int getNext(int string) {
         return getStart(string) + getLength(string) + 1;
     }
 
@@ -134,7 +145,7 @@ final class AttemptReader {
         return string + (bytes[string] < 0 ? 2 : 1);
     }
 
-    private int getLength(int string) {
+    int getLength(int string) {
         return Byte.toUnsignedInt(bytes[string]);
     }
 

@@ -15,7 +15,7 @@ public class DecodedAttempt {
     private static final int MAX_ATTEMPT_BYTES = 10 << 10;
 
     private final AttemptKey key;
-    private final AttemptReader fields;
+    final AttemptReader fields;
     private final int index;
     private final boolean canonical;
     private final String upstreamDomain;

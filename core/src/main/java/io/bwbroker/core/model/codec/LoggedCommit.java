@@ -3,11 +3,14 @@ package io.bwbroker.core.model.codec;
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A commit and its log record. The components are those of {@link CommitRecord}.
  *
  * @param getExtension at the origin, the reservations that change with the commit
+ * @param getDecided on the leader, the reservation that {@link ReservationCodec#appendDecision} derives. It is not logged.
  */
 public record LoggedCommit(
         ByteString getRecord,
@@ -15,7 +18,8 @@ public record LoggedCommit(
         long getTimeMs,
         OfferList getDownstreamOffers,
         ReceiptList getReceipts,
-        LogRecord getExtension)
+        LogRecord getExtension,
+        @Nullable Reservation getDecided)
         implements LoggedRecord {
     /** Converts a commit that an earlier format version or a recovery has logged in protobuf. */
     public static LoggedCommit fromMessage(CommitRecord commit) {
@@ -25,6 +29,11 @@ public record LoggedCommit(
                 OfferList.copyOf(commit.getDownstreamOffersList()),
                 ReceiptList.copyOf(commit.getReceiptsList()),
                 LogRecord.getDefaultInstance());
+    }
+
+    public LoggedCommit withDecided(Reservation decided) {
+        return new LoggedCommit(
+                getRecord, getHoldSeq, getTimeMs, getDownstreamOffers, getReceipts, getExtension, decided);
     }
 
     public CommitRecord toCommitRecord() {

@@ -2,13 +2,26 @@ package io.bwbroker.core.model.codec;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
 
 /** A log record and its bytes. Those of a plain setup are plain objects, which build a message only on request. */
-public sealed interface LoggedRecord permits LoggedHold, LoggedCommit, LoggedRecord.Completion, LoggedRecord.Message {
+public sealed interface LoggedRecord
+        permits LoggedHold, LoggedCommit, LoggedRecord.Request, LoggedRecord.Completion, LoggedRecord.Message {
     /** Returns the bytes in the log, which {@link RecordCodec} decodes. */
     ByteString getRecord();
 
     LogRecord toLogRecord();
+
+    /** An undecided reservation that changes no other. */
+    record Request(ByteString reservationKey, EncodedMessage reservation, ByteString getRecord)
+            implements LoggedRecord {
+        @Override
+        public LogRecord toLogRecord() {
+            return LogRecord.newBuilder()
+                    .setReservation((Reservation) EncodedMessage.decode(reservation))
+                    .build();
+        }
+    }
 
     /** As {@code LogRecord.complete_reservation}. */
     record Completion(ByteString reservationKey, ByteString getRecord) implements LoggedRecord {

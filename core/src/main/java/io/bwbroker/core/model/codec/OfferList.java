@@ -103,6 +103,14 @@ public final class OfferList extends AbstractList<Offer> {
         return findOffer(index).priceMicros();
     }
 
+    void copyPricesMicros(long[] target, int firstIndex) {
+        for (int index = 0, position = offset; index < count; index++) {
+            FlatOfferDecoder offer = decodeOffer(bytes, position);
+            target[firstIndex + index] = offer.priceMicros();
+            position = getEnd(offer);
+        }
+    }
+
     public long getFirstMac() {
         return findOffer(0).mac();
     }

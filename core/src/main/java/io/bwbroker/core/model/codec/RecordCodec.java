@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.flat.CommitRecordDecoder;
 import io.bwbroker.proto.flat.CommitRecordEncoder;
 import io.bwbroker.proto.flat.CompletionRecordDecoder;
@@ -18,6 +19,8 @@ import io.bwbroker.proto.flat.HoldRecordEncoder;
 import io.bwbroker.proto.flat.MessageHeaderDecoder;
 import io.bwbroker.proto.flat.MessageHeaderEncoder;
 import io.bwbroker.proto.flat.OwnLinksDecoder;
+import io.bwbroker.proto.flat.RequestRecordDecoder;
+import io.bwbroker.proto.flat.RequestRecordEncoder;
 import java.util.Objects;
 
 /** Encodes and decodes log records of every format version. sbe/flat.xml has the flat layouts. Any thread may call it. */
@@ -49,6 +52,8 @@ public final class RecordCodec {
                     decodeCommit(new CommitRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record, true);
                 case CompletionRecordDecoder.TEMPLATE_ID ->
                     decodeCompletion(new CompletionRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
+                case RequestRecordDecoder.TEMPLATE_ID ->
+                    decodeRequest(new RequestRecordDecoder().wrapAndApplyHeader(buffer, 0, header), record);
                 default ->
                     throw new IllegalStateException("a log record has the unknown templateId=" + header.templateId());
             };
@@ -126,7 +131,25 @@ public final class RecordCodec {
                 .putReceipts(receipts.bytes, 0, receipts.bytes.length)
                 .putExtension(extensionBytes, 0, extensionBytes.length);
         return new LoggedCommit(
-                UnsafeByteOperations.unsafeWrap(record), holdSeq, timeMs, downstreamOffers, receipts, extension);
+                UnsafeByteOperations.unsafeWrap(record), holdSeq, timeMs, downstreamOffers, receipts, extension, null);
+    }
+
+    public static LoggedRecord encodeRequest(ByteString reservationKey, Reservation undecided) {
+        byte[] reservation = undecided.toByteArray();
+        byte[] record = new byte
+                [HEADER_BYTES
+                        + RequestRecordEncoder.reservationKeyHeaderLength()
+                        + reservationKey.size()
+                        + RequestRecordEncoder.reservationHeaderLength()
+                        + reservation.length];
+        new RequestRecordEncoder()
+                .wrapAndApplyHeader(new FlatBuffer(record), 0, new MessageHeaderEncoder())
+                .putReservationKey(reservationKey.toByteArray(), 0, reservationKey.size())
+                .putReservation(reservation, 0, reservation.length);
+        return new LoggedRecord.Request(
+                reservationKey,
+                new EncodedMessage(Reservation.getDefaultInstance(), reservation, undecided),
+                UnsafeByteOperations.unsafeWrap(record));
     }
 
     public static LoggedRecord encodeCompletion(ByteString reservationKey) {
@@ -181,7 +204,19 @@ public final class RecordCodec {
                 ReceiptList.wrapBytes(receipts),
                 !withExtension || decoder.extensionLength() == 0
                         ? LogRecord.getDefaultInstance()
-                        : parseExtension(LogRecord.parser(), record, decoder.skipExtension(), decoder.limit()));
+                        : parseExtension(LogRecord.parser(), record, decoder.skipExtension(), decoder.limit()),
+                null);
+    }
+
+    private static LoggedRecord decodeRequest(RequestRecordDecoder decoder, ByteString record) {
+        byte[] key = new byte[decoder.reservationKeyLength()];
+        decoder.getReservationKey(key, 0, key.length);
+        byte[] reservation = new byte[Objects.checkIndex(decoder.reservationLength(), record.size())];
+        decoder.getReservation(reservation, 0, reservation.length);
+        return new LoggedRecord.Request(
+                UnsafeByteOperations.unsafeWrap(key),
+                new EncodedMessage(Reservation.getDefaultInstance(), reservation, null),
+                record);
     }
 
     private static LoggedRecord decodeCompletion(CompletionRecordDecoder decoder, ByteString record) {

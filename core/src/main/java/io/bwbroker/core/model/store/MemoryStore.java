@@ -3,6 +3,7 @@ package io.bwbroker.core.model.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.bwbroker.core.model.codec.EncodedMessage;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -32,14 +33,14 @@ public class MemoryStore implements KeyValueStore {
 
     @Override
     public void insert(ByteString key, MessageLite value) {
-        if (rows.put(key, value) != null) {
+        if (rows.put(key, EncodedMessage.decode(value)) != null) {
             throw new IllegalStateException("insert of a key that exists: key=" + key);
         }
     }
 
     @Override
     public void put(ByteString key, MessageLite value) {
-        rows.put(key, value);
+        rows.put(key, EncodedMessage.decode(value));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.bwbroker.core.model.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.proto.FeedWatch;
+import io.bwbroker.proto.Reservation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -52,7 +53,7 @@ public final class StoreKeys {
         HEADER('m'),
         /** {@code Event} of the operators, by seq. */
         DOMAIN_EVENT('n'),
-        /** {@code Reservation} by customer and request ID, while it is undecided or committing, and so in memory. */
+        /** The first value of a {@code Reservation}, by its key, while it is undecided or committing. */
         OPEN_RESERVATION('o'),
         /** {@code Reservation} with only its customer and request ID, while it is releasing, or recovered and committing. */
         UNACKNOWLEDGED_RESERVATION('O'),
@@ -165,6 +166,15 @@ public final class StoreKeys {
 
     public static ByteString createGroupKey(String customer, String groupId) {
         return ByteString.copyFromUtf8((char) Table.GROUP.prefix + customer + '\0' + groupId);
+    }
+
+    /** Returns the customer and the request ID in a result of {@link #createReservationKey}. */
+    public static Reservation.Builder parseReservationKey(ByteString key) {
+        String text = key.toStringUtf8();
+        int separatorIndex = text.indexOf('\0');
+        return Reservation.newBuilder()
+                .setCustomer(text.substring(1, separatorIndex))
+                .setRequestId(text.substring(separatorIndex + 1));
     }
 
     /** Returns the exclusive upper bound of the reservation keys of {@code customer}. */
