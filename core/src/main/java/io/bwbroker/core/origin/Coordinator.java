@@ -5,6 +5,8 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Route;
@@ -61,7 +63,7 @@ public final class Coordinator implements OriginListener {
     private final Map<ByteString, Release> releasesByKey = new HashMap<>();
     private final List<Runnable> resumeListeners = new ArrayList<>();
 
-    private final Map<ByteString, Operation> operationsByAttempt = new HashMap<>();
+    private final Map<AttemptKey, Operation> operationsByAttempt = new HashMap<>();
 
     private final RecentDelays recentDelays = new RecentDelays();
     private final FlowControl flowControl;
@@ -102,12 +104,14 @@ public final class Coordinator implements OriginListener {
     }
 
     @Override
-    public void onUpstreamSignal(Signal signal) {
-        Operation operation = operationsByAttempt.get(signal.getAttempt());
-        if (signal.getType() == Signal.Type.SUPERSEDED) {
-            supersessions.onAnswer(signal.getAttempt());
+    public void onUpstreamSignal(AttemptSignal signal) {
+        Operation operation = operationsByAttempt.get(signal.attempt());
+        if (signal.type() == Signal.Type.SUPERSEDED) {
+            supersessions.onAnswer(signal.attempt().toByteString());
+        } else if (operation != null && signal.type() == Signal.Type.HELD) {
+            operation.onHeld(signal.offers());
         } else if (operation != null) {
-            operation.onSignal(signal);
+            operation.onSignal(signal.toMessage());
         }
     }
 
@@ -306,11 +310,11 @@ public final class Coordinator implements OriginListener {
     }
 
     void registerAttempt(LocalAttempt local, Operation operation) {
-        operationsByAttempt.put(local.key(), operation);
+        operationsByAttempt.put(local.getAttemptKey(), operation);
     }
 
     void unregisterAttempt(LocalAttempt local) {
-        operationsByAttempt.remove(local.key());
+        operationsByAttempt.remove(local.getAttemptKey());
     }
 
     void noteRefusal(Refusal refusal) {

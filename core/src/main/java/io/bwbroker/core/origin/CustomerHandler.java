@@ -159,14 +159,13 @@ public final class CustomerHandler {
             return;
         }
         // A request with an invalid path is rejected, and not recorded.
-        resolver.createRouteSearch(reservation);
+        RouteSearch search = resolver.createRouteSearch(reservation);
         RequestQueue.Permit permit = coordinator.getFlowControl().admitSetups(call, reservation, 1, retry);
         if (permit != null) {
-            coordinator
-                    .startTransaction(null, List.of(reservation), permit)
-                    .getMembers()
-                    .getFirst()
-                    .addCall(call);
+            Transaction transaction = new Transaction(coordinator, null, List.of(reservation));
+            transaction.appendRequests();
+            transaction.negotiateSingle(permit, search);
+            transaction.getMembers().getFirst().addCall(call);
         }
     }
 

@@ -258,11 +258,8 @@ abstract class Negotiation extends Operation {
         unreachable = null;
     }
 
-    /** Returns whether the offers in {@code answer} are within the price limit. If not, the route counts as refused. */
-    final boolean checkPrice(Signal answer, boolean recorded) {
-        if (Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
-            return true;
-        }
+    /** Counts the route as refused, because the offers in {@code answer} exceed the price limit. */
+    final void refusePrice(Signal answer, boolean recorded) {
         long maxPriceMicros = Requests.getPriceTerms(reservation).getMaxPriceMicros();
         // Prices are learned one route at a time, and holds for that would fill the ledgers.
         quotesFirst = true;
@@ -274,7 +271,6 @@ abstract class Negotiation extends Operation {
                         "total_micros=" + Billing.sumPrices(answer.getOffersList()) + " exceeds max_price_micros="
                                 + maxPriceMicros),
                 recorded);
-        return false;
     }
 
     /** Returns the reservation with the current route and its prices. */
@@ -340,7 +336,8 @@ abstract class Negotiation extends Operation {
 
     private void onQuoteClear(OpenSignal answered, Signal answer) {
         markReachable();
-        if (!checkPrice(answer, acceptsUnrecordedRefusal())) {
+        if (!Offers.isWithinPriceLimit(reservation, answer.getOffersList())) {
+            refusePrice(answer, acceptsUnrecordedRefusal());
             return;
         }
         Route primary = pendingPrimary;

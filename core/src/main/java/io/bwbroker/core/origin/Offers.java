@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Hop;
@@ -20,11 +21,10 @@ final class Offers {
 
     /** Adds the hops and the total to {@code reservation}, and returns it. */
     static Reservation.Builder addPrices(Reservation.Builder reservation, List<String> domains, List<Offer> offers) {
-        for (int i = 0; i < offers.size(); i++) {
-            reservation.addHops(Hop.newBuilder()
-                    .setDomain(domains.get(i))
-                    .setAdmitted(true)
-                    .setChargeMicros(offers.get(i).getPriceMicros()));
+        long[] pricesMicros = OfferList.copyOf(offers).listPricesMicros();
+        for (int i = 0; i < pricesMicros.length; i++) {
+            reservation.addHops(
+                    Hop.newBuilder().setDomain(domains.get(i)).setAdmitted(true).setChargeMicros(pricesMicros[i]));
         }
         return reservation.setTotalMicros(Billing.sumPrices(offers));
     }

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ abstract class Operation {
 
     /** {@code signal} has been validated, and concerns an attempt that this operation has registered. */
     abstract void onSignal(Signal signal);
+
+    /** Receives {@code HELD} in place of {@link #onSignal}. Only an attempt with a hold gets one. */
+    void onHeld(OfferList offers) {}
 
     /** Answers {@code call} with the reservation when the operation ends, if it is still open then. */
     final void addCall(PendingCalls.PendingCall<Reservation> call) {

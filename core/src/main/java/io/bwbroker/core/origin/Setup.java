@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -86,7 +87,6 @@ abstract class Setup extends Negotiation {
             permit.getProbeQueue().recordAnswer();
         }
         switch (signal.getType()) {
-            case HELD -> onHeld(signal);
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
             case REFUSED, PROBE_REFUSED -> onRefusal(signal.getRefusal(), true);
             case UNREACHABLE -> onUnreachable(signal.getRefusal());
@@ -126,19 +126,21 @@ abstract class Setup extends Negotiation {
     /** {@code answer} is {@code CLEAR} or {@code BUSY}: committed reservations leave enough capacity on the route of {@code local}. */
     void finishDryRun(LocalAttempt local, Signal answer) {}
 
-    private void onHeld(Signal answer) {
+    @Override
+    final void onHeld(OfferList offers) {
         OpenSignal decided = Objects.requireNonNull(hold, "HELD without a hold");
         if (!holdQueued) {
             decided.recordAnswer(coordinator.getMonotonicMs());
         }
-        if (checkPrice(answer, true)) {
+        if (!Offers.isWithinPriceLimit(reservation, offers)) {
+            refusePrice(Signal.newBuilder().addAllOffers(offers).build(), true);
+        } else {
             cancelTimer();
             forgetProbe();
             decided.complete();
             decided.close();
             coordinator.removeNegotiation(this);
-            finishHeld(new Transaction.Vote(
-                    decided.local, answer.getOffersList(), createPricedOutcome(answer.getOffersList())));
+            finishHeld(new Transaction.Vote(decided.local, offers, createPricedOutcome(offers)));
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -68,13 +69,22 @@ final class Transaction {
         @Override
         void onSignal(Signal answer) {
             if (reservation.getPhase() == Phase.UNDECIDED) {
-                onInheritedVote(this, answer);
+                if (answer.getType() == Signal.Type.REFUSED) {
+                    onInheritedRefusal(this, answer.getRefusal());
+                }
             } else if (answer.getType() == Signal.Type.COMMITTED) {
                 Objects.requireNonNull(signal).complete();
                 closeSignal();
                 if (++committedCount == members.size()) {
                     confirm();
                 }
+            }
+        }
+
+        @Override
+        void onHeld(OfferList offers) {
+            if (reservation.getPhase() == Phase.UNDECIDED) {
+                onInheritedVote(this, offers);
             }
         }
 
@@ -105,6 +115,9 @@ final class Transaction {
         void finishHeld(Vote vote) {
             members.getFirst().vote = vote;
             decide();
+            // The collector would otherwise copy the whole first phase while the commit is in flight.
+            members.getFirst().vote = null;
+            abortAction = () -> {};
         }
 
         @Override
@@ -183,15 +196,21 @@ final class Transaction {
             return;
         }
         Member member = members.getFirst();
-        Setup setup;
+        RouteSearch search;
         try {
-            setup = new SingleSetup(
-                    member.reservation, coordinator.getResolver().createRouteSearch(member.reservation), newPermit);
+            search = coordinator.getResolver().createRouteSearch(member.reservation);
         } catch (InvalidInputException e) {
             // The directory has changed since the request was accepted.
             refuseByOrigin(member, Refusal.Reason.NO_ROUTE, "", String.valueOf(e.getMessage()));
             return;
         }
+        negotiateSingle(newPermit, search);
+    }
+
+    /** As {@link #negotiate}, for the only member, whose route search the caller has created. */
+    void negotiateSingle(RequestQueue.Permit newPermit, RouteSearch search) {
+        permit = newPermit;
+        Setup setup = new SingleSetup(members.getFirst().reservation, search, newPermit);
         abortAction = setup::cancel;
         coordinator.startNegotiation(setup);
     }
@@ -229,10 +248,9 @@ final class Transaction {
         }
     }
 
-    private void onInheritedVote(Member member, Signal answer) {
+    private void onInheritedVote(Member member, OfferList offers) {
         LocalAttempt local = Objects.requireNonNull(member.signal).local;
-        List<Offer> offers = answer.getOffersList();
-        if (answer.getType() == Signal.Type.HELD && Offers.isWithinPriceLimit(member.reservation, offers)) {
+        if (Offers.isWithinPriceLimit(member.reservation, offers)) {
             Reservation.Builder routed = member.reservation.toBuilder()
                     .clearPath()
                     .addAllPath(local.attempt().getLinksList());
@@ -240,10 +258,17 @@ final class Transaction {
             member.vote = new Vote(
                     local, offers, Offers.addPrices(routed, local.attempt().getDomainsList(), offers));
             decide();
-        } else if (answer.getType() == Signal.Type.REFUSED && Disruptions.isWriteOff(answer.getRefusal())) {
+        } else {
+            abortAction.run();
+            renegotiate();
+        }
+    }
+
+    private void onInheritedRefusal(Member member, Refusal refusal) {
+        if (Disruptions.isWriteOff(refusal)) {
             // The domains beyond the write-off may have charged for this attempt, so no other one may follow.
             writeOffUndecided(member);
-        } else if (answer.getType() == Signal.Type.HELD || answer.getType() == Signal.Type.REFUSED) {
+        } else {
             abortAction.run();
             renegotiate();
         }

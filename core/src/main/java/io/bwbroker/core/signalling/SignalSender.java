@@ -69,7 +69,7 @@ final class SignalSender {
     void sendUpstream(LocalAttempt local, AttemptSignal signal) {
         relayedSignals.markAnswered(local);
         if (local.isOrigin()) {
-            scheduler.enqueue(() -> origin.onUpstreamSignal(signal.toMessage()));
+            scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
         } else {
             environment.sendSignal(local.getUpstreamDomain(), signal);
         }

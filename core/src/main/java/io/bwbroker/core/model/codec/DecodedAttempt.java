@@ -66,9 +66,7 @@ public class DecodedAttempt {
 
     /** Returns {@code attempt}, which this domain has created as its origin. */
     public static DecodedAttempt encodeAtOrigin(Attempt attempt) {
-        DecodedAttempt decoded = decodeTrusted(new AttemptKey(attempt.toByteArray()), 0);
-        decoded.message = attempt;
-        return decoded;
+        return decodeTrusted(new AttemptKey(attempt.toByteArray()), 0);
     }
 
     /** {@code key} is well-formed, and {@code index} is a position in its path. */

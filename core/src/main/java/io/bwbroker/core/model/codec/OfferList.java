@@ -103,6 +103,12 @@ public final class OfferList extends AbstractList<Offer> {
         return findOffer(index).priceMicros();
     }
 
+    public long[] listPricesMicros() {
+        long[] pricesMicros = new long[count];
+        copyPricesMicros(pricesMicros, 0);
+        return pricesMicros;
+    }
+
     void copyPricesMicros(long[] target, int firstIndex) {
         for (int index = 0, position = offset; index < count; index++) {
             FlatOfferDecoder offer = decodeOffer(bytes, position);

@@ -1,6 +1,7 @@
 package io.bwbroker.core.model.ledger;
 
 import com.google.common.collect.Lists;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
@@ -23,8 +24,8 @@ public final class Billing {
 
     public static long sumPrices(List<Offer> offers) {
         long totalMicros = 0;
-        for (Offer offer : offers) {
-            totalMicros += offer.getPriceMicros();
+        for (long priceMicros : OfferList.copyOf(offers).listPricesMicros()) {
+            totalMicros += priceMicros;
         }
         return totalMicros;
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the routes with the fewest domains from one origin, and picks uniformly among them. */
 public final class Router {
     private static final int MAX_SAMPLE_COUNT = 8;
+    private static final int MAX_CACHED_ROUTES_PER_DESTINATION = 256;
 
     /** For each domain, the length and the number of its shortest routes. The length is -1 if it was not reached. */
     private record ShortestRoutes(int[] lengths, double[] counts, Predicate<Arc> allowed) {}
@@ -20,11 +21,14 @@ public final class Router {
     private final Topology topology;
     private final int originIndex;
     private final ShortestRoutes unrestricted;
+    /** The unrestricted routes that have been drawn, by destination and rank. */
+    private final @Nullable Route[][] cachedRoutes;
 
     public Router(Topology topology, String origin) {
         this.topology = topology;
         this.originIndex = topology.findIndex(origin);
         this.unrestricted = search(-1, arc -> true);
+        this.cachedRoutes = new Route[topology.getDomainCount()][0];
     }
 
     /**
@@ -93,22 +97,40 @@ public final class Router {
         return new ShortestRoutes(lengths, counts, allowed);
     }
 
-    /** Walks back from the destination, weighting each arc by the number of shortest routes that end with it. */
     private Route drawRoute(ShortestRoutes routes, int destinationIndex, RandomGenerator random) {
+        double count = routes.counts[destinationIndex];
+        double rank = Math.floor(random.nextDouble() * count);
+        if (routes != unrestricted || count > MAX_CACHED_ROUTES_PER_DESTINATION) {
+            return createRoute(routes, destinationIndex, rank);
+        }
+        if (cachedRoutes[destinationIndex].length == 0) {
+            cachedRoutes[destinationIndex] = new Route[(int) count];
+        }
+        Route route = cachedRoutes[destinationIndex][(int) rank];
+        if (route == null) {
+            route = createRoute(routes, destinationIndex, rank);
+            cachedRoutes[destinationIndex][(int) rank] = route;
+        }
+        return route;
+    }
+
+    /** Walks back from the destination. Each arc takes as many ranks as there are shortest routes that end with it. */
+    private Route createRoute(ShortestRoutes routes, int destinationIndex, double rank) {
         List<Arc> arcs = new ArrayList<>();
+        double remainingRank = rank;
         for (int to = destinationIndex; to != originIndex; ) {
-            double remainingWeight = random.nextDouble() * routes.counts[to];
             Arc chosen = null;
             for (Arc arc : topology.getIncomingArcs(to)) {
-                if (remainingWeight >= 0
+                if (remainingRank >= 0
                         && routes.lengths[arc.from()] == routes.lengths[to] - 1
                         && routes.allowed.test(arc)) {
                     chosen = arc;
-                    remainingWeight -= routes.counts[arc.from()];
+                    remainingRank -= routes.counts[arc.from()];
                 }
             }
             arcs.add(Objects.requireNonNull(chosen));
             to = chosen.from();
+            remainingRank += routes.counts[to];
         }
         return topology.createRoute(originIndex, arcs.reversed());
     }

@@ -146,7 +146,7 @@ public final class Topology {
             domains.add(domainIds.get(arc.to));
             linkIds.add(arc.linkId);
         }
-        return new Route(domains, linkIds);
+        return new Route(List.copyOf(domains), List.copyOf(linkIds));
     }
 
     private void addArc(Arc arc) {
