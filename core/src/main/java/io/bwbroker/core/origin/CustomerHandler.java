@@ -70,7 +70,7 @@ public final class CustomerHandler {
             PendingCall<Reservation> call) {
         Reservation existing = log.findReservation(key);
         if (existing == null) {
-            startSetup(resolver.resolve(customer, requestId, request), call);
+            startSetup(customer, requestId, request, call);
         } else {
             RequestSyntax.checkRepetition(existing, request);
             awaitOutcome(key, call);
@@ -148,11 +148,13 @@ public final class CustomerHandler {
         }
     }
 
-    private void startSetup(Reservation reservation, PendingCall<Reservation> call) {
-        String customer = reservation.getCustomer();
-        String requestId = reservation.getRequestId();
-        ReservationRequest request = reservation.getRequest();
+    private void startSetup(
+            String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
         Runnable retry = () -> reserve(customer, requestId, request, call);
+        if (coordinator.getFlowControl().queueBehindEarlierSetups(call, customer, request.getDestination(), retry)) {
+            return;
+        }
+        Reservation reservation = resolver.resolve(customer, requestId, request);
         if (awaitOtherChange(reservation, call, retry)) {
             return;
         }

@@ -223,6 +223,8 @@ public final class RollbackGuard implements SignalFilter {
             case TRACE -> tracer.onTrace(neighbourId, message.getTrace());
             case TRACE_UNCOMMITTED -> tracer.onUncommitted(neighbourId, message.getTraceUncommitted());
             case TRACE_COMMITTED -> onCommittedAttempt(neighbourId, message.getTraceCommitted());
+            case CREDIT_REPORT ->
+                coordinator.getParticipant().getCreditExchange().onReport(neighbourId, message.getCreditReport());
             case KIND_NOT_SET -> {}
         }
     }

@@ -114,6 +114,10 @@ public final class PendingEntry implements Transaction {
         return sizeBytes;
     }
 
+    public boolean isDurable() {
+        return durable;
+    }
+
     boolean isAwaited() {
         return awaited;
     }

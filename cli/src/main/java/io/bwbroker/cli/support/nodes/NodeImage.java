@@ -29,8 +29,7 @@ public final class NodeImage {
             // Near the machine's capacity, a round trip includes collections and waits for a processor in every domain.
             // With the defaults, entries are then delayed and windows close while processors are still idle.
             "-Dbwbroker.maxInFlightEntries=2",
-            "-Dbwbroker.maxEntryIntervalMs=20",
-            "-Dbwbroker.targetDelayMs=125");
+            "-Dbwbroker.maxEntryIntervalMs=20");
 
     /** The state thread of the domain with the most neighbours limits the federation's rate. */
     private static final List<String> HUB_FLAGS = List.of("-Xmn96m", "-Dbwbroker.ioThreads=true");
