@@ -1,8 +1,9 @@
-"""Writes ARCHIVE_FILE with a checkout of the release 92ab653. It needs OpenSSL, and takes 11 minutes.
+"""Writes the archive of an earlier release with its checkout. It needs OpenSSL, and takes 11 minutes for 92ab653.
 
-    python3 -m acceptance.create_release_data CHECKOUT/bwbroker
+    python3 -m acceptance.create_release_data RELEASE CHECKOUT/bwbroker
 """
 
+import itertools
 import json
 import subprocess
 import sys
@@ -12,8 +13,17 @@ from pathlib import Path
 from signal import SIGKILL, SIGSTOP
 
 from acceptance.cluster import signal_nodes
-from acceptance.release_data import ARCHIVE_FILE, CREATION_TIME_S, HOSTS, PORTS, TOPOLOGY, ReleaseCluster, create_body
-from acceptance.times import DAY_S, format_time
+from acceptance.release_data import (
+    CREATION_TIME_S,
+    FIRST_RELEASE,
+    HOSTS,
+    PORTS,
+    TOPOLOGY,
+    ReleaseCluster,
+    create_body,
+    get_archive_file,
+)
+from acceptance.times import DAY_S, format_time, wait_until
 from acceptance.topology import Json
 
 HORIZON_INTERVAL_S = 600
@@ -116,7 +126,48 @@ def change_configuration(cluster: ReleaseCluster, prefix: str, day: int) -> Json
     return {valid["token"]: 200, revoked["token"]: 401}
 
 
-def store_data(cluster: ReleaseCluster) -> Json:
+def change_reservations(cluster: ReleaseCluster, prefix: str, day: int) -> None:
+    """Adds what FIRST_RELEASE lacks: a replacement, a group with a backup, a termination and an outage."""
+    north = cluster.domains["north"]
+
+    def book(name: str, body: Json) -> None:
+        response = north.call_until_final("PUT", f"{prefix}-{name}", body)
+        assert response.status == 201, response
+
+    book("original", create_body(day, 100, labels={"match": prefix}))
+    book("replacement", {"replaces": f"{prefix}-original", "mbps": 200})
+    book("overtime", {"extends": f"{prefix}-replacement", "duration_s": 600})
+    members = {
+        f"{prefix}-primary": create_body(day, 100, destination="hub"),
+        f"{prefix}-protection": create_body(day, 100, destination="hub", diverse_from=f"{prefix}-primary"),
+    }
+    response = north.put_group_until_final(f"{prefix}-group", members)
+    assert response.status == 201, response
+    book("terminated", create_body(day, 100))
+    cluster.call_operator(
+        "middle", "POST", "terminations", {"reservation_id": f"north/jelvane/{prefix}-terminated", "reason": "unpaid"}
+    )
+    book("impaired", create_body(day + 1, 100))
+    period = {
+        name: format_time(CREATION_TIME_S + (day + offset) * DAY_S) for name, offset in (("start", 1), ("end", 2))
+    }
+    cluster.call_operator("middle", "PUT", f"outages/{prefix}", period | {"link": "middle-south"})
+    wait_until(
+        "the outage reaches the origin",
+        lambda: north.call_until_final("GET", f"{prefix}-impaired").body["state"] == "impaired",
+    )
+
+
+def add_spare_link(cluster: ReleaseCluster) -> None:
+    """Joins north and middle a second time, with room for only the backups."""
+    cluster.call_operator("north", "PUT", "links/spare", {"a": "north", "b": "middle", "capacity_mbps": 100})
+    for source, target in itertools.permutations(cluster.domains, 2):
+        cluster.call_operator(
+            target, "PUT", f"descriptors/{source}", cluster.call_operator(source, "GET", "descriptor")
+        )
+
+
+def store_data(cluster: ReleaseCluster, release: str) -> Json:
     """Returns the release's answers. A clean stop puts the first part into the store; the rest is only in the log."""
     cluster.check_command(
         "cluster", "init", "--topology", cluster.topology_file, "--hosts", HOSTS, "--base-port", PORTS[0]
@@ -126,34 +177,49 @@ def store_data(cluster: ReleaseCluster) -> Json:
     cluster.renew_certificates()
     cluster.start_nodes()
     cluster.call_operator("middle", "PUT", "terms", MIDDLE_TERMS)
-    ended = cluster.domains["north"].call_until_final(
-        "PUT", "ended", create_body(0, 100, duration_s=HORIZON_INTERVAL_S)
-    )
-    assert ended.status == 201, ended
+    if release == FIRST_RELEASE:
+        ended = cluster.domains["north"].call_until_final(
+            "PUT", "ended", create_body(0, 100, duration_s=HORIZON_INTERVAL_S)
+        )
+        assert ended.status == 201, ended
     requests = book_reservations(cluster, "stored", 1)
     token_statuses = change_configuration(cluster, "stored", 3)
-    # Each leader logs a pruning horizon meanwhile.
-    time.sleep(HORIZON_INTERVAL_S + 5)
+    if release == FIRST_RELEASE:
+        # Each leader logs a pruning horizon meanwhile.
+        time.sleep(HORIZON_INTERVAL_S + 5)
+    else:
+        add_spare_link(cluster)
+        change_reservations(cluster, "stored", 12)
     cluster.check_command("reconcile")
     cluster.check_command("cluster", "down")
 
     cluster.start_nodes()
     requests += book_reservations(cluster, "logged", 4)
     token_statuses |= change_configuration(cluster, "logged", 6)
-    cluster.call_operator("south", "PUT", "terms", SOUTH_TERMS)
-    domains = {domain_id: cluster.read_answers(domain_id) for domain_id in cluster.domains}
+    if release == FIRST_RELEASE:
+        cluster.call_operator("south", "PUT", "terms", SOUTH_TERMS)
+    else:
+        change_reservations(cluster, "logged", 15)
+    domains = {domain_id: cluster.read_answers(domain_id, release) for domain_id in cluster.domains}
 
     north = cluster.domains["north"]
+    if release != FIRST_RELEASE:
+        for request_id in ("undecided-original", "undecided-release"):
+            assert north.call_until_final("PUT", request_id, create_body(20, 1)).status == 201
     signal_nodes(cluster.list_nodes("south"), SIGSTOP)
     north.call_once("PUT", "undecided", create_body(20, 1), timeout_s=0.3)
-    assert north.read_listing("holds") and cluster.domains["middle"].read_listing("holds")
+    if release != FIRST_RELEASE:
+        north.call_once("PUT", "undecided-replacement", {"replaces": "undecided-original", "mbps": 2}, timeout_s=0.3)
+        north.call_once("DELETE", "undecided-release", timeout_s=0.3)
+    for domain in (north, cluster.domains["middle"]):
+        assert len(domain.read_listing("holds")) == (1 if release == FIRST_RELEASE else 2)
     backup = north.send_request("GET", "/v1/domain/backup", north.operator_token)
     signal_nodes(cluster.nodes, SIGKILL)
     (cluster.directory / "north.backup").write_text(backup.text)
     return {"requests": requests, "token_statuses": token_statuses, "domains": domains}
 
 
-def write_archive(cluster: ReleaseCluster) -> None:
+def write_archive(cluster: ReleaseCluster, archive_file: Path) -> None:
     """Omits the paths of this machine, which `cluster up` derives anew."""
     manifest_file = cluster.directory / "cluster.json"
     manifest = json.loads(manifest_file.read_text().replace(str(cluster.directory), ""))
@@ -161,22 +227,21 @@ def write_archive(cluster: ReleaseCluster) -> None:
         for node in domain["nodes"]:
             node["command"] = ["java"]
     manifest_file.write_text(json.dumps(manifest))
-    ARCHIVE_FILE.parent.mkdir(exist_ok=True)
-    with tarfile.open(ARCHIVE_FILE, "w:xz") as archive:
+    with tarfile.open(archive_file, "w:xz") as archive:
         omitted_names = ("node.log", "node.pid")
         archive.add(
             cluster.directory, "cluster", filter=lambda entry: None if entry.name.endswith(omitted_names) else entry
         )
 
 
-def create_archive(launcher: Path) -> None:
+def create_archive(release: str, launcher: Path) -> None:
     cluster = ReleaseCluster(CREATION_TIME_S, launcher)
     try:
-        (cluster.directory / "answers.json").write_text(json.dumps(store_data(cluster), indent=1))
-        write_archive(cluster)
+        (cluster.directory / "answers.json").write_text(json.dumps(store_data(cluster, release), indent=1))
+        write_archive(cluster, get_archive_file(release))
     finally:
         cluster.close()
 
 
 if __name__ == "__main__":
-    create_archive(Path(sys.argv[1]).resolve())
+    create_archive(sys.argv[1], Path(sys.argv[2]).resolve())

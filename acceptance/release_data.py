@@ -11,10 +11,11 @@ import time
 from pathlib import Path
 
 from acceptance.cluster import LAUNCHER, Cluster
+from acceptance.operator_calls import read_events
 from acceptance.times import DAY_S, format_time, parse_time
 from acceptance.topology import Json, Topology, create_domain, create_link, create_site
 
-ARCHIVE_FILE = Path(__file__).resolve().parent / "data" / "92ab653.tar.xz"
+FIRST_RELEASE = "92ab653"
 CREATION_TIME_S = parse_time("2026-01-05T12:00:00Z")
 
 # The stored directory names the addresses. No other test uses these hosts.
@@ -34,6 +35,10 @@ TOPOLOGY = Topology(
     [create_site("stadium", "north"), create_site("hub", "middle"), create_site("studio", "south")],
 )
 LISTINGS = "links allocations decisions charges credits changes maintenance tokens reconciliations".split()
+
+
+def get_archive_file(release: str) -> Path:
+    return Path(__file__).resolve().parent / "data" / f"{release}.tar.xz"
 
 
 def create_body(day: int, mbps: int, **fields: object) -> Json:
@@ -74,8 +79,8 @@ class ReleaseCluster(Cluster):
         assert response.status in (200, 201), response
         return response.body
 
-    def read_answers(self, domain_id: str) -> Json:
-        """Returns every listing and document of one domain."""
+    def read_answers(self, domain_id: str, release: str) -> Json:
+        """Returns every listing and document of one domain that `release` has."""
         domain = self.domains[domain_id]
         answers: Json = {name: domain.read_listing(name) for name in LISTINGS}
         answers |= {name: self.call_operator(domain_id, "GET", name) for name in ("terms", "descriptor")}
@@ -89,4 +94,10 @@ class ReleaseCluster(Cluster):
             for page in domain.read_pages("limit=10", customer)
             for reservation in page
         ]
+        answers["allocations"].sort(key=lambda line: line["reservation_id"])
+        if release != FIRST_RELEASE:
+            answers["outages"] = domain.read_listing("outages")
+            answers |= {
+                f"events of {feed or 'operators'}": read_events(domain, feed) for feed in ("", *domain.customer_tokens)
+            }
         return answers

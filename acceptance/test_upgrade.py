@@ -1,16 +1,24 @@
-"""Today's nodes open the data directories and the backup that the release 92ab653 wrote."""
+"""Today's nodes open the data directories and the backups that the releases 92ab653 and afa51d9 wrote."""
 
 import json
+import re
 import tarfile
 import unittest
 from unittest import mock
 
 from acceptance import second_customer
-from acceptance.release_data import ARCHIVE_FILE, CREATION_TIME_S, TOPOLOGY, ReleaseCluster, create_body
+from acceptance.release_data import (
+    CREATION_TIME_S,
+    FIRST_RELEASE,
+    TOPOLOGY,
+    ReleaseCluster,
+    create_body,
+    get_archive_file,
+)
 from acceptance.times import HOUR_S, wait_until
 
-# The origin had not decided this request when the nodes were killed, so it is in none of the recorded answers.
-UNDECIDED_ID = "north/jelvane/undecided"
+# Marks the requests that were in progress when the nodes were killed, which are in none of the recorded answers.
+UNDECIDED_MARK = "undecided"
 
 
 def select_fields(actual, expected):
@@ -24,11 +32,12 @@ def select_fields(actual, expected):
 
 class UpgradeTest(unittest.TestCase):
     maxDiff = None
+    release = FIRST_RELEASE
 
     def setUp(self):
         self.cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
         self.addCleanup(self.cluster.close)
-        with tarfile.open(ARCHIVE_FILE) as archive:
+        with tarfile.open(get_archive_file(self.release)) as archive:
             archive.extractall(self.cluster.work_directory)
         self.recorded = json.loads((self.cluster.directory / "answers.json").read_text())
         self.domains = self.cluster.domains
@@ -43,13 +52,21 @@ class UpgradeTest(unittest.TestCase):
         refusal = self.assert_call(409, "PUT", request_id, body)["refusal"]
         self.assertEqual(select_fields(refusal, expected), expected)
 
+    def is_later_activity(self, line: object) -> bool:
+        """A new leader finishes the requests in progress, and tries again to reroute the impaired reservations."""
+        text = json.dumps(line)
+        reroute = re.search(r"reroute-[\w-]+", text)
+        return UNDECIDED_MARK in text or bool(reroute and reroute[0] not in json.dumps(self.recorded))
+
     def assert_recorded_answers(self, restored_domain_id=None):
         for domain in self.domains.values():
             wait_until(f"domain={domain.id} resolves its holds", lambda: not domain.read_listing("holds"))
         for domain_id, recorded in self.recorded["domains"].items():
-            answers = self.cluster.read_answers(domain_id)
-            for name in ("decisions", "reservations"):
-                answers[name] = [line for line in answers[name] if line["reservation_id"] != UNDECIDED_ID]
+            answers = self.cluster.read_answers(domain_id, self.release)
+            recorded["allocations"].sort(key=lambda line: line["reservation_id"])
+            for name, lines in answers.items():
+                if isinstance(lines, list):
+                    answers[name] = [line for line in lines if not self.is_later_activity(line)]
             if domain_id == restored_domain_id:
                 del answers["changes"][len(recorded["changes"]) :]
             for name, expected in recorded.items():
@@ -65,7 +82,6 @@ class UpgradeTest(unittest.TestCase):
                 actual = self.assert_call(status, method, request_id, body, origin, customer=customer)
                 self.assertEqual(select_fields(actual, expected), expected)
             self.assert_call(422, "PUT", request_id, request["body"] | {"duration_s": 1}, origin, customer=customer)
-        self.assert_call(409, "PUT", "undecided", create_body(20, 1))
         for token, status in self.recorded["token_statuses"].items():
             self.assertEqual(self.domains["north"].send_request("GET", "/v1/directory", token).status, status)
 
@@ -102,11 +118,16 @@ class UpgradeTest(unittest.TestCase):
         self.cluster.check_command("audit")
         self.cluster.check_command("reconcile")
 
+    def assert_release_features(self) -> None:
+        # The stored rule refuses the resumed request.
+        self.assert_call(409, "PUT", "undecided", create_body(20, 1))
+        self.remove_stored_rule()
+
     def test_data_directories(self):
         self.cluster.start_nodes()
         self.assert_recorded_answers()
         self.assert_retries_and_tokens()
-        self.remove_stored_rule()
+        self.assert_release_features()
         self.assert_further_bookings()
 
     def test_backup(self):
@@ -116,5 +137,37 @@ class UpgradeTest(unittest.TestCase):
         self.cluster.check_command("carrier", "resume", "--domain", "north")
         self.assert_recorded_answers(restored_domain_id="north")
         self.assert_retries_and_tokens()
-        self.remove_stored_rule()
+        self.assert_release_features()
         self.assert_further_bookings()
+
+
+class SecondReleaseUpgradeTest(UpgradeTest):
+    release = "afa51d9"
+
+    def assert_release_features(self) -> None:
+        bodies = {
+            "undecided": create_body(20, 1),
+            "undecided-replacement": {"replaces": "undecided-original", "mbps": 2},
+        }
+        confirmed = {
+            name: self.domains["north"].call_until_final("PUT", name, body).body["outcome"] == "confirmed"
+            for name, body in bodies.items()
+        }
+        for domain in self.domains.values():
+            charged_ids = [line["reservation_id"] for line in domain.read_listing("charges")]
+            self.assertEqual({name: charged_ids.count(f"north/jelvane/{name}") for name in bodies}, confirmed)
+        original = self.assert_call(200, "GET", "undecided-original")
+        self.assertEqual("replaced_by" in original, confirmed["undecided-replacement"])
+        wait_until("the release ends", lambda: self.assert_call(200, "GET", "undecided-release")["state"] == "released")
+        north = self.domains["north"]
+        for prefix in ("stored", "logged"):
+            group = north.send_request("GET", f"/v1/groups/{prefix}-group", north.customer_tokens["jelvane"]).body
+            self.assertEqual([member["outcome"] for member in group["reservations"]], ["confirmed"] * 2)
+            outage = self.cluster.call_operator("middle", "GET", f"outages/{prefix}")
+            self.assertEqual(
+                [line["reservation_id"] for line in outage["affected"]], [f"north/jelvane/{prefix}-impaired"]
+            )
+            self.assert_call(201, "PUT", f"{prefix}-third", {"replaces": f"{prefix}-replacement", "mbps": 300})
+            self.assert_call(200, "DELETE", f"{prefix}-impaired")
+            termination = {"reservation_id": f"north/jelvane/{prefix}-protection", "reason": "unpaid"}
+            self.cluster.call_operator("middle", "POST", "terminations", termination)

@@ -68,10 +68,11 @@ final class LoadTable {
 
     /** Reads the store. The links must have their capacities. */
     void load(long horizonS) {
-        History history = ledger.openHistory();
-        overlaps.load(history.view());
-        loadCalendars(horizonS);
-        history.listLoggedHolds().forEach(holds::add);
+        ledger.readHistory(history -> {
+            overlaps.load(history.view());
+            loadCalendars(history, horizonS);
+            history.listLoggedHolds().forEach(holds::add);
+        });
     }
 
     void placeHold(LoggedHold logged, Transaction transaction) {
@@ -107,7 +108,7 @@ final class LoadTable {
     /** A horizon moves back after wrong clocks. The store keeps every allocation, so the calendars are loaded again. */
     void moveHorizon(long horizonS) {
         if (horizonS < prunedUntilS) {
-            loadCalendars(horizonS);
+            ledger.readHistory(history -> loadCalendars(history, horizonS));
         } else {
             pruneCalendars(horizonS);
         }
@@ -119,11 +120,11 @@ final class LoadTable {
         liveCounts.prune(horizonS);
     }
 
-    private void loadCalendars(long horizonS) {
+    private void loadCalendars(History history, long horizonS) {
         links.clearLoads();
         liveCounts = new LiveCounts();
         pruneCalendars(horizonS);
-        History history = ledger.openHistory();
+
         history.scanLoads(horizonS, load -> {
             addLoad(load, 1, 1);
             return true;

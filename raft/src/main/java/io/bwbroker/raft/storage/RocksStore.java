@@ -133,8 +133,13 @@ public final class RocksStore implements ReplicaStore {
     @Override
     public <T extends MessageLite> void scan(
             ByteString fromKey, ByteString toKey, Parser<T> parser, Predicate<T> visitor) {
+        readInBulk(view -> view.scan(fromKey, toKey, parser, visitor));
+    }
+
+    @Override
+    public void readInBulk(Consumer<KeyValueView> reader) {
         try (StoreSnapshot snapshot = openSnapshot()) {
-            snapshot.scan(fromKey, toKey, parser, visitor);
+            reader.accept(snapshot);
         }
     }
 

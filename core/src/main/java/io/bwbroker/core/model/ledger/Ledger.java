@@ -112,10 +112,10 @@ public final class Ledger {
         }
     }
 
-    /** Returns a view of every change so far, which blocks the state thread. Call it only while the state is loaded or an entry is applied. */
-    public History openHistory() {
+    /** Runs {@code reader} on every change so far, which blocks the state thread. Call it only while the state is loaded or an entry is applied. */
+    public void readHistory(Consumer<History> reader) {
         writeCheckpoint();
-        return new History(store);
+        store.readInBulk(view -> reader.accept(new History(view)));
     }
 
     /**

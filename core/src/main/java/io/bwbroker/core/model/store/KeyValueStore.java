@@ -37,6 +37,11 @@ public interface KeyValueStore extends KeyValueView {
     /** Loads {@code key} into the cache on another thread, then runs {@code onLoaded} on the state thread. */
     void prefetch(ByteString key, Runnable onLoaded);
 
+    /** Runs {@code reader}, which reads many rows, at once and without filling the cache. */
+    default void readInBulk(Consumer<KeyValueView> reader) {
+        reader.accept(this);
+    }
+
     /** Runs {@code query} on the rows as they are now, on another thread if it may block, then {@code onResult} on the state thread. */
     default <T> void readInBackground(Function<KeyValueView, T> query, Consumer<T> onResult) {
         onResult.accept(query.apply(this));

@@ -1,0 +1,68 @@
+"""Upgrades a federation from an earlier release under load. CI does not run it, because it needs a build of that release.
+
+    OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
+"""
+
+import os
+from signal import SIGKILL, SIGTERM, Signals
+from unittest import mock
+
+from acceptance import test_change_faults
+from acceptance.case import FaultTestCase
+from acceptance.cluster import Node, signal_nodes
+from acceptance.disruption_promises import find_disruption_violations
+from acceptance.disruption_workload import DisruptionWorkload
+from acceptance.times import wait_until
+
+
+class RollingUpgradeTest(FaultTestCase):
+    topology = test_change_faults.TOPOLOGY
+    workload_class = DisruptionWorkload
+    workload: DisruptionWorkload
+
+    def setUp(self) -> None:
+        with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
+            super().setUp()
+
+    def upgrade_nodes(self, nodes: list[Node], stop_signal: Signals = SIGTERM) -> None:
+        signal_nodes(nodes, stop_signal)
+        self.cluster.start_nodes()
+        self.cluster.wait_until_ready()
+        self.workload.wait_for_confirmations(40)
+
+    def assert_consistent_records(self) -> None:
+        self.assertEqual(find_disruption_violations(self.cluster.record, self.workload.complete_feeds())[:5], [])
+        for command in ("audit", "reconcile"):
+            result = self.cluster.run_command(command)
+            self.assertEqual(result.returncode, 0, result.stdout)
+
+    def test_leaders_last_and_carriers_in_turn(self) -> None:
+        with self.run_workload():
+            # After the first round, every border of the ring joins the two releases.
+            for domain_ids in ("ac", "bd"):
+                orders = [[*self.cluster.list_followers(name), self.cluster.find_leader(name)] for name in domain_ids]
+                for nodes in zip(*orders):
+                    self.upgrade_nodes(list(nodes))
+                self.workload.wait_for_confirmations(400)
+                self.workload.wait_for_reroute(test_change_faults.EXPENSIVE_ROUTE)
+        self.assert_consistent_records()
+
+    def test_all_nodes_killed_with_changes_in_flight(self) -> None:
+        with self.run_workload():
+            self.workload.wait_for_confirmations(200)
+            self.upgrade_nodes(self.cluster.nodes, SIGKILL)
+        self.assert_consistent_records()
+
+    def test_old_follower_of_a_new_leader_stops_until_it_is_upgraded(self) -> None:
+        with self.run_workload():
+            upgraded, outdated = self.cluster.list_followers("a")
+            leader = self.cluster.find_leader("a")
+            self.upgrade_nodes([upgraded])
+            domain = self.cluster.domains["a"]
+            response = domain.send_request(
+                "POST", "/v1/domain/leader-transfer", domain.operator_token, {"target": upgraded.id}
+            )
+            self.assertLess(response.status, 500, response)
+            wait_until("both old nodes stop", lambda: not leader.find_pid() and not outdated.find_pid())
+            self.upgrade_nodes([])
+        self.assert_consistent_records()
