@@ -1,6 +1,5 @@
 package io.bwbroker.core.state;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.LedgerChange;
@@ -97,9 +96,6 @@ public final class EventTable {
         listener.accept(customer);
         lastSeqsByCustomer.put(customer, seq);
         transaction.onRollback(() -> lastSeqsByCustomer.put(customer, previousSeq));
-        transaction.put(
-                Table.EVENT_CURSOR.createKey(ByteString.copyFromUtf8(customer)),
-                EventCursor.newBuilder().setFeed(customer).setLastSeq(seq).build());
     }
 
     private long getNextSeq(String feed, StateHeader.Builder header) {

@@ -50,6 +50,9 @@ public final class LeaderLog {
     private boolean atomic;
     private boolean rolledBack;
 
+    /** Found to have no segment since the last append. Its handler asks again at once. */
+    private @Nullable LocalAttempt newAttempt;
+
     public LeaderLog(int term, DomainState state, KeyValueStore store, LongSupplier clockMs) {
         this.term = term;
         this.clockMs = clockMs;
@@ -73,6 +76,7 @@ public final class LeaderLog {
         PendingEntry entry = getOpenEntry();
         entry.addRecord(record.getRecord());
         backlogBytes += record.getRecord().size();
+        newAttempt = null;
         state.applyRecord(record, entry);
         return entry;
     }
@@ -125,6 +129,9 @@ public final class LeaderLog {
     }
 
     public @Nullable Segment findSegment(LocalAttempt local) {
+        if (local == newAttempt) {
+            return null;
+        }
         Segment row = find(local.getSegmentKey(), Segment.parser());
         return row != null ? row : segments.findSegment(local);
     }
@@ -132,7 +139,15 @@ public final class LeaderLog {
     /** Returns whether {@link #findSegment} would answer without reading the disk. */
     boolean isSegmentResident(LocalAttempt local) {
         ByteString key = local.getSegmentKey();
-        return isRowResident(key) && (find(key, Segment.parser()) != null || segments.isResident(local));
+        if (!isRowResident(key)) {
+            return false;
+        }
+        if (find(key, Segment.parser()) != null) {
+            return true;
+        }
+        boolean resident = segments.isResident(local);
+        newAttempt = resident && !segments.hasResult() ? local : null;
+        return resident;
     }
 
     public @Nullable Reservation findReservation(ByteString reservationKey) {

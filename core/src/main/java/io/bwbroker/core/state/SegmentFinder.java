@@ -56,6 +56,11 @@ final class SegmentFinder {
         return loadSegment(attempt, residentReads);
     }
 
+    /** Returns whether the last {@link #isResident} has found a segment. */
+    boolean hasResult() {
+        return result != null;
+    }
+
     void prefetch(DecodedAttempt attempt, Ledger.ReadScheduler scheduler, Runnable onLoaded) {
         ledger.findSegment(attempt, scheduler, segment -> {
             cacheResult(segment);

@@ -136,7 +136,9 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     private void recordWrite(ByteString key, MessageLite value) {
         verify(entryWrites != null, "%s wrote key=%s outside applyEntry", node, key);
         Write write = new Write(key, EncodedMessage.decode(value));
-        if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0) || Table.WITNESS.containsKey(key)) {
+        if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)
+                || Table.EVENT_CURSOR.containsKey(key)
+                || Table.WITNESS.containsKey(key)) {
             ledgerWrites.put(key, write);
         } else {
             entryWrites.add(write);

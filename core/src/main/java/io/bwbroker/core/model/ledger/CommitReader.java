@@ -233,7 +233,7 @@ final class CommitReader {
 
     private IndexBucket readBucket(ChargeSummary summary) {
         return Objects.requireNonNull(
-                view.get(Index.CHARGES.createKey(ByteString.EMPTY, 0, summary.getFirstSeq()), IndexBucket.parser()),
+                view.get(Index.CHARGES.createKey("", 0, summary.getFirstSeq()), IndexBucket.parser()),
                 "a summary of charges has no bucket");
     }
 

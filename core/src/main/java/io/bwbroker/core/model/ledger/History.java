@@ -36,7 +36,7 @@ public record History(KeyValueView view) {
             BlockReader blocks = new BlockReader(view);
             Index.DECISIONS.scanRows(
                     view,
-                    ByteString.EMPTY,
+                    "",
                     Math.max(afterSeq, 0) + 1,
                     row -> visitor.test(Projections.decodeDecision(blocks.readFrame(row[Index.POSITION]))));
         }
@@ -47,7 +47,7 @@ public record History(KeyValueView view) {
             BlockReader blocks = new BlockReader(view);
             Index.CHARGES.scanRows(
                     view,
-                    ByteString.EMPTY,
+                    "",
                     Math.max(afterSeq, 0) + 1,
                     row -> visitor.test(Projections.decodeCharge(
                             row[Index.SEQ],
@@ -182,7 +182,7 @@ public record History(KeyValueView view) {
             BlockReader blocks = new BlockReader(view);
             Index.EVENTS.scanRows(
                     view,
-                    ByteString.copyFromUtf8(feed),
+                    feed,
                     afterSeq + 1,
                     row -> visitor.test(Projections.decodeEvent(row, blocks.readFrame(row[Index.POSITION]))));
         }

@@ -9,6 +9,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.IndexBucket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,17 +56,17 @@ enum Index {
     }
 
     /** Returns the key of the bucket of {@code seq}. {@code name} is an origin, a feed or empty. Only an origin has a {@code term}. */
-    ByteString createKey(ByteString name, int term, long seq) {
-        ByteBuffer key = ByteBuffer.allocate(2 + name.size() + Integer.BYTES + Long.BYTES)
-                .put(tablePrefix);
-        name.copyTo(key);
+    ByteString createKey(String name, int term, long seq) {
+        byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+        ByteBuffer key = ByteBuffer.allocate(2 + nameBytes.length + Integer.BYTES + Long.BYTES)
+                .put(tablePrefix)
+                .put(nameBytes);
         return UnsafeByteOperations.unsafeWrap(
                 key.put((byte) 0).putInt(term).putLong(getBucketStart(seq)).array());
     }
 
     static ByteString createAttemptKey(DecodedAttempt attempt) {
-        return ATTEMPTS.createKey(
-                ByteString.copyFromUtf8(attempt.getOrigin()), attempt.getTerm(), attempt.getSequence());
+        return ATTEMPTS.createKey(attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
     }
 
     /** Hashes the origin, customer and request ID of a reservation. The result is stored, which is safe because Java specifies it. */
@@ -74,7 +75,7 @@ enum Index {
     }
 
     /** Visits the rows from {@code fromSeq} on, as {@link #scanBucket} does. */
-    boolean scanRows(KeyValueView view, ByteString name, long fromSeq, Predicate<long[]> visitor) {
+    boolean scanRows(KeyValueView view, String name, long fromSeq, Predicate<long[]> visitor) {
         return view.scanAll(
                 createKey(name, 0, fromSeq),
                 createKey(name, 1, 0),

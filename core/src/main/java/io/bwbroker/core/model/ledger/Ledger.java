@@ -15,10 +15,9 @@ import io.bwbroker.proto.LedgerBlock;
 import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,7 @@ public final class Ledger {
     private final KeyValueStore store;
     private final BlockWriter blocks;
     private final BucketCache buckets;
-    private final Map<Long, Long> holdPositionsBySeq = new LinkedHashMap<>();
+    private final Long2LongHashMap holdPositionsBySeq = new Long2LongHashMap(/* missingValue= */ -1);
     private final Runnable checkpointWriter = this::writeCheckpoint;
     private final long firstDecisionSeq;
 
@@ -76,29 +75,29 @@ public final class Ledger {
         if (!legacyHolds.isEmpty()) {
             moveLegacyHolds();
         }
-        switch (change) {
-            case LedgerChange.Held held -> {
-                long position = blocks.appendFrame(held.hold().getRecord());
-                holdPositionsBySeq.put(held.hold().getSeq(), position);
-                addRow(Index.DECISIONS, ByteString.EMPTY, held.hold().getSeq(), position);
-            }
-            case LedgerChange.Committed commit -> appendCommit(commit);
-            case LedgerChange.Published event ->
-                addRow(
-                        Index.EVENTS,
-                        ByteString.copyFromUtf8(event.feed()),
-                        event.seq(),
-                        blocks.appendFrame(event.details().toByteString()),
-                        event.type().getNumber(),
-                        event.timeMs());
-            case LedgerChange.Decided decided ->
-                addRow(Index.DECISIONS, ByteString.EMPTY, decided.seq(), blocks.appendFrame(decided.decisionRecord()));
-            case LedgerChange.Aborted aborted -> holdPositionsBySeq.remove(aborted.holdSeq());
-            case LedgerChange.Freed freed -> {
-                store.put(Table.FREED_ALLOCATION.createKey(freed.holdSeq()), Int64Value.of(freed.holdSeq()));
-                if (freed.holdSeq() < firstDecisionSeq) {
-                    store.delete(StoreKeys.createAllocationKey(freed.endS(), freed.holdSeq()));
-                }
+        // A switch with type patterns is slow in the native image.
+        if (change instanceof LedgerChange.Held held) {
+            long position = blocks.appendFrame(held.hold().getRecord());
+            holdPositionsBySeq.put(held.hold().getSeq(), position);
+            addRow(Index.DECISIONS, "", held.hold().getSeq(), position);
+        } else if (change instanceof LedgerChange.Committed commit) {
+            appendCommit(commit);
+        } else if (change instanceof LedgerChange.Published event) {
+            addRow(
+                    Index.EVENTS,
+                    event.feed(),
+                    event.seq(),
+                    blocks.appendFrame(event.details().toByteString()),
+                    event.type().getNumber(),
+                    event.timeMs());
+        } else if (change instanceof LedgerChange.Decided decided) {
+            addRow(Index.DECISIONS, "", decided.seq(), blocks.appendFrame(decided.decisionRecord()));
+        } else if (change instanceof LedgerChange.Aborted aborted) {
+            holdPositionsBySeq.remove(aborted.holdSeq());
+        } else if (change instanceof LedgerChange.Freed freed) {
+            store.put(Table.FREED_ALLOCATION.createKey(freed.holdSeq()), Int64Value.of(freed.holdSeq()));
+            if (freed.holdSeq() < firstDecisionSeq) {
+                store.delete(StoreKeys.createAllocationKey(freed.endS(), freed.holdSeq()));
             }
         }
         if (store instanceof LedgerChange.Observer observer) {
@@ -123,26 +122,38 @@ public final class Ledger {
      * {@link Table#SEGMENT} takes precedence. A new attempt needs no read, because its origin's latest bucket is cached.
      */
     public void findSegment(DecodedAttempt attempt, ReadScheduler scheduler, Consumer<@Nullable Segment> onResult) {
-        ByteString key = Index.createAttemptKey(attempt);
-        Runnable lookup = () -> {
-            long[] row = buckets.getBucket(Index.ATTEMPTS, key).findRow(attempt.getSequence());
-            if (row == null) {
-                onResult.accept(null);
-                return;
-            }
-            readFrame(
-                    row[Index.POSITION],
-                    scheduler,
-                    hold -> readFrame(row[Index.COMMIT_POSITION], scheduler, commit -> {
-                        Segment segment = Projections.decodeSegment(hold, commit);
-                        onResult.accept(segment.getHold().getAttempt().equals(attempt.key()) ? segment : null);
-                    }));
-        };
-        if (buckets.containsBucket(key)) {
-            lookup.run();
+        BucketCache.Bucket bucket =
+                buckets.findCachedBucket(Index.ATTEMPTS, attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
+        if (bucket != null) {
+            readSegment(attempt, bucket, scheduler, onResult);
         } else {
-            scheduler.scheduleRead(key, lookup);
+            scheduler.scheduleRead(
+                    Index.createAttemptKey(attempt),
+                    () -> readSegment(attempt, getAttemptBucket(attempt), scheduler, onResult));
         }
+    }
+
+    private BucketCache.Bucket getAttemptBucket(DecodedAttempt attempt) {
+        return buckets.getBucket(Index.ATTEMPTS, attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
+    }
+
+    private void readSegment(
+            DecodedAttempt attempt,
+            BucketCache.Bucket bucket,
+            ReadScheduler scheduler,
+            Consumer<@Nullable Segment> onResult) {
+        long[] row = bucket.findRow(attempt.getSequence());
+        if (row == null) {
+            onResult.accept(null);
+            return;
+        }
+        readFrame(
+                row[Index.POSITION],
+                scheduler,
+                hold -> readFrame(row[Index.COMMIT_POSITION], scheduler, commit -> {
+                    Segment segment = Projections.decodeSegment(hold, commit);
+                    onResult.accept(segment.getHold().getAttempt().equals(attempt.key()) ? segment : null);
+                }));
     }
 
     private void readFrame(long position, ReadScheduler scheduler, Consumer<ByteString> onResult) {
@@ -161,30 +172,24 @@ public final class Ledger {
     }
 
     private void appendCommit(LedgerChange.Committed commit) {
-        Long heldPosition = holdPositionsBySeq.remove(commit.hold().getSeq());
-        long holdPosition = heldPosition != null
+        long heldPosition = holdPositionsBySeq.remove(commit.hold().getSeq());
+        long holdPosition = heldPosition >= 0
                 ? heldPosition
                 : blocks.appendFrame(commit.hold().getRecord());
         long commitPosition = blocks.appendFrame(commit.commitRecord());
         addRow(
                 Index.CHARGES,
-                ByteString.EMPTY,
+                "",
                 commit.chargeSeq(),
                 holdPosition,
                 commitPosition,
                 commit.hold().getSeq(),
                 commit.hold().getLoad().endS());
         if (commit.eventSeq() != 0) {
-            addRow(
-                    Index.EVENTS,
-                    ByteString.EMPTY,
-                    commit.eventSeq(),
-                    holdPosition,
-                    Event.Type.ALLOCATED_VALUE,
-                    commit.timeMs());
+            addRow(Index.EVENTS, "", commit.eventSeq(), holdPosition, Event.Type.ALLOCATED_VALUE, commit.timeMs());
         }
         DecodedAttempt attempt = commit.hold().getAttempt();
-        BucketCache.Bucket bucket = buckets.getBucket(Index.ATTEMPTS, Index.createAttemptKey(attempt));
+        BucketCache.Bucket bucket = getAttemptBucket(attempt);
         // An origin that was rolled back, or is dishonest, may repeat a sequence number.
         if (commit.hold().getSeq() < firstDecisionSeq || bucket.containsRow(attempt.getSequence())) {
             store.put(
@@ -196,8 +201,8 @@ public final class Ledger {
         addToSummary(commit, Index.hashReservation(attempt.getOrigin(), attempt.getCustomer(), attempt.getRequestId()));
     }
 
-    private void addRow(Index index, ByteString name, long... row) {
-        buckets.addRow(buckets.getBucket(index, index.createKey(name, 0, row[Index.SEQ])), row);
+    private void addRow(Index index, String name, long... row) {
+        buckets.addRow(buckets.getBucket(index, name, 0, row[Index.SEQ]), row);
     }
 
     private void addToSummary(LedgerChange.Committed commit, int reservationHash) {
@@ -245,7 +250,9 @@ public final class Ledger {
                     Table.LEDGER_CHECKPOINT.getFirstKey(),
                     LedgerCheckpoint.newBuilder()
                             .setFirstDecisionSeq(firstDecisionSeq)
-                            .addAllHoldPositions(holdPositionsBySeq.values())
+                            .addAllHoldPositions(holdPositionsBySeq.values().stream()
+                                    .sorted()
+                                    .toList())
                             .build());
         }
     }
