@@ -74,7 +74,7 @@ class DownstreamWriteOffTest(LeavingTestCase):
 
 class UpstreamWriteOffTest(LeavingTestCase):
     def tearDown(self):
-        """The write-off leaves a request pending for good, which the promises do not allow otherwise."""
+        """The write-off leaves a request without an outcome, which the promises do not allow otherwise."""
 
     def stop_before_commit(self, request_id, body):
         """Kills a and b after the decision in a, unless a slow machine lets the request time out first."""
@@ -106,7 +106,7 @@ class UpstreamWriteOffTest(LeavingTestCase):
             wait_until("a frees the request", lambda: not self.origin.read_listing("allocations"))
             listed = {item["request_id"]: item["outcome"] for item in self.origin.read_pages("limit=10")[0]}
             self.assertEqual(listed[request_id], "pending")
-            self.assertEqual(self.origin.call_once("PUT", request_id, body).status, 202)
+            self.assertEqual(self.origin.call_once("PUT", request_id, body).status, 410)
             self.assertRegex(self.run_command("reconcile", expected_code=1), request_id + " +missing charge")
         else:
             self.assert_call(409, "PUT", request_id, body)

@@ -35,6 +35,10 @@
 #define COMMITTING 1
 #define REJECTED 2
 
+/* What the origin has recorded for a decided member. */
+#define CONFIRMED 1
+#define WRITTEN_OFF 2
+
 #define HOLD 1
 #define HELD 2
 #define COMMIT 4
@@ -53,10 +57,13 @@
 #define DECIDE 8
 #define FAIL_OVER 9
 #define REPLICATE_ONE_MEMBER 10
+#define CONFIRM 11
+#define WRITE_OFF 12
 
 byte signals[ATTEMPT_COUNT], leader_state[ATTEMPT_COUNT], durable_state[ATTEMPT_COUNT], remote_state[ATTEMPT_COUNT];
 byte leader_phase, durable_phase, started_count;
 byte active_round = NO_ROUND;
+byte outcome[ATTEMPT_COUNT];
 byte action, a, i;
 
 inline end_round(state) {
@@ -97,6 +104,15 @@ inline run_action() {
     :: action == REPLICATE_ONE_MEMBER && leader_state[a] == CHARGED -> durable_state[a] = CHARGED
 #endif
     :: action == FAIL_OVER -> fail_over()
+#ifdef WITHOUT_JOINT_CONFIRMATION
+    :: action == CONFIRM && remote_state[a] == CHARGED && outcome[a] == 0 -> outcome[a] = CONFIRMED
+#else
+    :: action == CONFIRM && remote_state[a] == CHARGED && remote_state[SIBLING(a)] == CHARGED && outcome[a] == 0 ->
+        outcome[a] = CONFIRMED; outcome[SIBLING(a)] = CONFIRMED
+#endif
+    :: action == WRITE_OFF && durable_state[a] == CHARGED && outcome[a] == 0 ->
+        assert(outcome[SIBLING(a)] == 0);
+        outcome[a] = WRITTEN_OFF; outcome[SIBLING(a)] = WRITTEN_OFF
     :: action == SEND_OUTCOME && MAY_SEND_COMMIT -> SEND(a, COMMIT)
     :: action == SEND_OUTCOME && ROUND(a) < started_count && leader_state[a] == ABSENT && durable_state[a] == ABSENT ->
         SEND(a, ABORT)
@@ -129,7 +145,7 @@ inline check_progress() {
 active proctype federation() {
     do
     :: atomic {
-        select (action : 0 .. 10);
+        select (action : 0 .. 12);
         select (a : 0 .. 3);
         d_step {
             run_action();

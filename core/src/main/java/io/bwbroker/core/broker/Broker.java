@@ -236,6 +236,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         runAsLeader(leader -> {
             leader.guard.sendEvidence(neighbourId);
             leader.participant.onNeighbourConnected(neighbourId);
+            leader.terminations.onNeighbourConnected(neighbourId);
         });
     }
 

@@ -27,12 +27,9 @@ import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ends reservations on an operator's word. The origin is asked first, so that it orders the termination and any replacement. If it
@@ -49,8 +46,10 @@ public final class TerminationHandler {
 
         @Override
         protected void onStalled() {
-            if (!local.isOrigin() && releasingAttempts.add(local.key())) {
-                reader.scheduler().getOutbox().add(new OwnRelease(local, disruption));
+            if (!local.isOrigin() && !ownReleases.containsKey(local.key())) {
+                OwnRelease release = new OwnRelease(local, disruption);
+                ownReleases.put(local.key(), release);
+                reader.scheduler().getOutbox().add(release);
             }
         }
 
@@ -60,7 +59,7 @@ public final class TerminationHandler {
                 // An origin that has lost the reservation answers without a RELEASE.
                 onStalled();
             }
-            if (termination.equals(findTermination(termination.getReservationId()))) {
+            if (termination.equals(log.findTermination(termination.getReservationId()))) {
                 log.append(LogRecord.newBuilder()
                                 .setTermination(termination.toBuilder()
                                         .setComplete(true)
@@ -73,7 +72,7 @@ public final class TerminationHandler {
         }
     }
 
-    /** Releases here and downstream, until the credit shows that the downstream domains have released. */
+    /** Releases here and downstream, until the credit or {@code ABORTED} shows that the downstream domains keep nothing. */
     private final class OwnRelease extends Outbox.AttemptEntry {
         private final Disruption disruption;
 
@@ -84,14 +83,12 @@ public final class TerminationHandler {
 
         @Override
         protected void send() {
-            if (!isCredited()) {
+            // A recovery may not have returned the segment yet.
+            if (log.findSegment(local) != null && !isFinished()) {
                 participant.terminate(local, disruption);
-                if (Disruptions.isWriteOff(disruption, local.getDomain(), local.getDownstreamDomain())) {
-                    participant.presumeReleased(local);
-                }
             }
-            if (isCredited()) {
-                releasingAttempts.remove(local.key());
+            if (isFinished()) {
+                ownReleases.remove(local.key());
                 cancel();
             }
         }
@@ -108,12 +105,17 @@ public final class TerminationHandler {
 
         @Override
         protected void onEvicted() {
-            releasingAttempts.remove(local.key());
+            ownReleases.remove(local.key());
         }
 
-        private boolean isCredited() {
+        private boolean isFinished() {
             Segment segment = log.findSegment(local);
-            return segment != null && (!segment.hasHold() || (segment.hasReleasedAtS() && !segment.getCreditPending()));
+            return segment != null
+                    && (segment.hasHold()
+                            ? segment.hasReleasedAtS() && !segment.getCreditPending()
+                            : local.isLast()
+                                    || Disruptions.isWriteOff(
+                                            disruption, local.getDomain(), local.getDownstreamDomain()));
         }
     }
 
@@ -124,7 +126,7 @@ public final class TerminationHandler {
     private final Participant participant;
     private final NoticeSender notices;
     private final Sweep<Termination> sweep;
-    private final Set<ByteString> releasingAttempts = new HashSet<>();
+    private final Map<ByteString, OwnRelease> ownReleases = new HashMap<>();
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
     private final Map<String, WriteOff> writeOffsByNeighbourId = new HashMap<>();
 
@@ -140,6 +142,12 @@ public final class TerminationHandler {
         this.environment = environment;
         this.participant = participant;
         this.notices = notices;
+        participant.setAbortedListener(local -> {
+            OwnRelease release = ownReleases.remove(local.key());
+            if (release != null) {
+                release.complete();
+            }
+        });
         this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
     }
 
@@ -148,9 +156,17 @@ public final class TerminationHandler {
         sweep.start();
     }
 
+    /** Ends the write-off of a neighbour that has returned, unless it is still under way. */
+    public void onNeighbourConnected(String neighbourId) {
+        Termination order = log.findTermination(neighbourId);
+        if (order != null && order.getComplete() && order.hasDisruption()) {
+            log.append(LogRecord.newBuilder().setTermination(order.toBuilder().clearDisruption()));
+        }
+    }
+
     public void terminate(String actor, String reservationId, String reason, PendingCall<Termination> call) {
         Disruption disruption = createDisruption(reason).build();
-        Termination earlier = findTermination(reservationId);
+        Termination earlier = log.findTermination(reservationId);
         if (earlier != null
                 && !earlier.getComplete()
                 && earlier.getDisruption().getWrittenOffDomain().isEmpty()) {
@@ -158,7 +174,7 @@ public final class TerminationHandler {
             return;
         }
         reader.readHistory(history -> history.findLiveHolds(reservationId, disruption.getStartS()), holds -> {
-            Termination stored = findTermination(reservationId);
+            Termination stored = log.findTermination(reservationId);
             // The stored one may be the write-off of an earlier attempt's hold.
             if (!holds.isEmpty()
                     && (stored == null
@@ -225,12 +241,8 @@ public final class TerminationHandler {
         }
     }
 
-    private @Nullable Termination findTermination(String reservationId) {
-        return log.find(createKey(reservationId), Termination.parser());
-    }
-
     private void execute(Termination termination) {
-        if (!termination.equals(findTermination(termination.getReservationId()))) {
+        if (!termination.equals(log.findTermination(termination.getReservationId()))) {
             return;
         }
         if (termination.getAttempt().isEmpty()) {
@@ -239,13 +251,11 @@ public final class TerminationHandler {
         }
         TerminationNotice notice = new TerminationNotice(parseAttempt(termination.getAttempt()), termination);
         notice.start();
-        if (!termination.getDisruption().getWrittenOffDomain().isEmpty()) {
-            // In a task of its own, because its answer is not seen before its timeout, and so must not fill a sweep's
+        if (Disruptions.isWriteOff(
+                termination.getDisruption(), state.getDomainId(), notice.local.getUpstreamDomain())) {
+            // In a task of its own, because the answer to the release is seen late, and so must not fill a sweep's
             // window.
-            reader.scheduler().enqueue(notice::onStalled);
-            if (termination.getDisruption().getWrittenOffDomain().equals(notice.local.getUpstreamDomain())) {
-                reader.scheduler().enqueue(notice::markStalled);
-            }
+            reader.scheduler().enqueue(notice::markStalled);
         }
     }
 
@@ -268,7 +278,7 @@ public final class TerminationHandler {
     }
 
     private void answerCall(String reservationId, PendingCall<Termination> call) {
-        Termination termination = Objects.requireNonNull(findTermination(reservationId));
+        Termination termination = Objects.requireNonNull(log.findTermination(reservationId));
         call.completeAfterBarrier(
                 termination.getReplacedBy().isEmpty()
                         ? new Reply.Success<>(termination)

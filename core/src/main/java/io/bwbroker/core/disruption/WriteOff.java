@@ -63,7 +63,7 @@ final class WriteOff {
                             order.getDisruption().getStartS(), local.attempt().getStartS()))
                     .build();
             if (participant.findHold(local) == null) {
-                endAllocation(local, disruption);
+                endAllocation(local, disruption, /* unacknowledged= */ true);
                 continue;
             }
             result.setHoldCount(result.getHoldCount() + 1);
@@ -84,19 +84,24 @@ final class WriteOff {
         runSweep(
                 (history, cursor) -> history.listLiveHolds(
                         cursor, timeS, hold -> Borders.crossesBorder(hold, neighbourId), Sweep.PAGE_SIZE),
-                hold -> endAllocation(parseAttempt(hold), order.getDisruption()),
+                hold -> endAllocation(parseAttempt(hold), order.getDisruption(), /* unacknowledged= */ false),
                 this::presumeCredits);
     }
 
-    private void endAllocation(LocalAttempt local, Disruption disruption) {
+    /** The origin may still wait for an {@code unacknowledged} commit, even if this domain has released it. */
+    private void endAllocation(LocalAttempt local, Disruption disruption, boolean unacknowledged) {
         Segment segment = reader.log().findSegment(local);
-        if (segment != null && segment.hasHold() && !segment.hasReleasedAtS()) {
-            result.setAllocationCount(result.getAllocationCount() + 1);
+        Termination earlier = reader.log().findTermination(local.getReservationId());
+        boolean started = earlier != null
+                && earlier.getAttempt().equals(local.key())
+                && earlier.getDisruption().getWrittenOffDomain().equals(order.getReservationId());
+        if (!started && segment != null && segment.hasHold() && (unacknowledged || !segment.hasReleasedAtS())) {
+            result.setAllocationCount(result.getAllocationCount() + (segment.hasReleasedAtS() ? 0 : 1));
             terminations.startTermination(order.getActor(), local, disruption);
         }
     }
 
-    /** Completes the releases that wait for the neighbour. */
+    /** Completes the releases that wait for the neighbour, and takes over those that it was to repeat. */
     private void presumeCredits() {
         Table table = Table.PENDING_CREDIT;
         runSweep(
@@ -109,6 +114,8 @@ final class WriteOff {
                 hold -> {
                     if (hold.getDownstreamDomain().equals(order.getReservationId())) {
                         participant.presumeReleased(parseAttempt(hold));
+                    } else if (hold.getUpstreamDomain().equals(order.getReservationId())) {
+                        terminations.startTermination(order.getActor(), parseAttempt(hold), order.getDisruption());
                     }
                 },
                 () -> {

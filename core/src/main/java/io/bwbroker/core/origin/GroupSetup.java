@@ -140,6 +140,8 @@ final class GroupSetup {
             boolean clear = answer.getType() == Signal.Type.CLEAR;
             blocked |= !clear && !answer.getMayWait();
             slot.local = local;
+            // The hold may take another route, so no backup may be held yet.
+            slots.stream().filter(other -> other.primaries.contains(slot)).forEach(backup -> backup.sequential = true);
             slot.planned = clear
                     ? Offers.isWithinPriceLimit(reservation, answer.getOffersList())
                     : !Requests.getEffective(reservation).hasMaxPriceMicros();

@@ -3,7 +3,6 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -29,10 +28,6 @@ record TerminationRecorder(Coordinator coordinator) {
                 }
             }
             default -> answerIfEnded(reservation, answer);
-        }
-        if (Disruptions.isWriteOff(termination, local.getDomain(), local.getDownstreamDomain())) {
-            coordinator.getResumer().resumeDecided(getCurrent(reservation));
-            coordinator.getParticipant().presumeReleased(local);
         }
     }
 

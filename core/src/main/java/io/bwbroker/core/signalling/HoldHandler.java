@@ -142,10 +142,18 @@ final class HoldHandler {
         scheduleQueueCheck();
     }
 
-    /** Takes the place of the origin for the domains downstream. */
+    /** Takes the place of the origin for the domains downstream, also for an attempt whose hold a failover has lost here. */
     boolean abortIfWrittenOff(LocalAttempt local) {
+        boolean orphaned = !participations.contains(local)
+                && sender.isWrittenOff(local.getUpstreamDomain())
+                && local.isCanonical()
+                && !log.isBacklogFull();
+        if (orphaned && log.findSegment(local) == null) {
+            refusals.fenceAttempt(local);
+        }
         Segment segment = log.findSegment(local);
-        boolean writtenOff = segment != null && Disruptions.isWriteOff(segment.getRefusal());
+        boolean writtenOff =
+                segment != null && segment.hasRefusal() && (orphaned || Disruptions.isWriteOff(segment.getRefusal()));
         if (writtenOff) {
             log.runWhenAllDurable(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
         }

@@ -22,6 +22,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class Participant implements NeighbourListener {
     private final StallMonitor stalls;
     private final CreditExchange credits;
 
+    private Consumer<LocalAttempt> abortedListener = _ -> {};
     private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. */
@@ -162,6 +164,11 @@ public final class Participant implements NeighbourListener {
                 .filter(local -> local.getUpstreamDomain().equals(neighbourId)
                         || local.getDownstreamDomain().equals(neighbourId))
                 .toList();
+    }
+
+    /** {@code listener} receives each written-off hold of which no downstream domain keeps anything. */
+    public void setAbortedListener(Consumer<LocalAttempt> listener) {
+        abortedListener = listener;
     }
 
     /** Gives up the hold of {@code local}, which does not originate here. */
@@ -292,7 +299,20 @@ public final class Participant implements NeighbourListener {
             case RECOVER -> recoveries.onRecover(local);
             case HELD -> holds.onHeld(participation, received.offers());
             case REFUSED -> holds.onRefused(participation, signal.getRefusal());
-            case ABORT -> holds.onAbort(local);
+            case ABORT -> {
+                if (signal.getDisruptionsCount() == 0) {
+                    holds.onAbort(local);
+                } else {
+                    onWrittenOff(local, signal.getDisruptions(0));
+                }
+            }
+            case ABORTED -> {
+                if (signal.getDisruptions(0).getDomain().equals(domainId)) {
+                    abortedListener.accept(local);
+                } else {
+                    sender.sendUpstream(local, signal);
+                }
+            }
             case INQUIRE -> onInquire(local);
             case COMMIT -> {
                 commits.onCommit(local, received.offers(), received.receipts());
@@ -329,6 +349,15 @@ public final class Participant implements NeighbourListener {
                 throw new IllegalArgumentException("type=" + signal.getType());
         }
         stalls.ensureScheduled();
+    }
+
+    /** An upstream domain has written its hold off. It may have forwarded {@code COMMIT} before a failover lost its own record. */
+    private void onWrittenOff(LocalAttempt local, Disruption writeOff) {
+        if (findHold(local) != null) {
+            holds.dropAttempt(local);
+        }
+        terminate(local, writeOff);
+        releases.answerIfAborted(local, writeOff);
     }
 
     /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */

@@ -8,7 +8,6 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
-import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -118,8 +117,7 @@ record ReleaseHandler(
 
     /** No domain from here on has charged for a hold that was written off, so the upstream domains credit their prices in full. */
     private void answerIfWrittenOff(LocalAttempt local) {
-        Termination termination = log.find(
-                Table.TERMINATION.createKey(ByteString.copyFromUtf8(local.getReservationId())), Termination.parser());
+        Termination termination = log.findTermination(local.getReservationId());
         if (termination != null
                 && termination.getAttempt().equals(local.key())
                 && !termination.getDisruption().getWrittenOffDomain().isEmpty()) {
@@ -131,10 +129,25 @@ record ReleaseHandler(
         }
     }
 
-    /** Releases in this domain, which is not the origin, and downstream. */
+    /** Sends {@code ABORTED} unless a downstream domain must still answer. */
+    void answerIfAborted(LocalAttempt local, Disruption writeOff) {
+        Segment segment = log.findSegment(local);
+        if (segment != null && segment.hasHold() ? !segment.getCreditPending() : local.isLast()) {
+            log.getOpenEntry()
+                    .runWhenDurable(() -> sender.sendUpstream(
+                            local,
+                            createSignal(Signal.Type.ABORTED, local)
+                                    .addDisruptions(writeOff)
+                                    .build()));
+        }
+    }
+
+    /** Releases in this domain, which is not the origin, and downstream. Without a commit here, {@code termination} is a write-off. */
     void terminate(LocalAttempt local, Disruption termination) {
         Segment segment = log.findSegment(local.key());
         if (segment == null || !segment.hasHold()) {
+            log.runWhenAllDurable(() -> sender.sendDownstream(
+                    local, createSignal(Signal.Type.ABORT, local).addDisruptions(termination)));
             return;
         }
         if (!segment.hasReleasedAtS()) {
@@ -153,10 +166,11 @@ record ReleaseHandler(
     }
 
     private void continueRelease(LocalAttempt local, Segment segment, List<Disruption> disruptions) {
-        if (!segment.getCreditPending()) {
+        boolean writtenOff = sender.isWrittenOff(local.getDownstreamDomain());
+        if (!segment.getCreditPending() || writtenOff) {
             onReleased(local, Signal.getDefaultInstance());
         }
-        if (!local.isLast()) {
+        if (!local.isLast() && !writtenOff) {
             sender.reportIfUnreachable(local);
             sender.sendDownstreamOnceDurableAtOrigin(
                     local,

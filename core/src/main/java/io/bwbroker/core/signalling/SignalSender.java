@@ -9,6 +9,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -122,6 +123,13 @@ final class SignalSender {
     /** Reports a signal that gets no answer. {@code local} is null if its attempt is malformed. */
     void logRejection(@Nullable LocalAttempt local, String detail) {
         environment.logEvent("signal_rejected", local == null ? "" : local.getReservationId(), detail);
+    }
+
+    /** A write-off stands until the neighbour connects again. {@code domainId} is empty at the end of a path. */
+    boolean isWrittenOff(String domainId) {
+        Termination order =
+                domainId.isEmpty() || connectedNeighbours.contains(domainId) ? null : log.findTermination(domainId);
+        return order != null && order.hasDisruption();
     }
 
     void markConnected(String domainId) {

@@ -70,6 +70,7 @@ public final class SignalValidator {
                         : "price_scopes or replacement_credit_micros is out of range";
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
             case QUEUED, BUSY -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
+            case ABORTED -> signal.getDisruptionsCount() == 1 ? null : "it needs one disruption";
             case RELEASE -> isValidTime(signal.getReleasedAtS()) ? null : "released_at_s is out of range";
             case RELEASED ->
                 (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)

@@ -18,6 +18,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.Termination;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -106,6 +107,11 @@ public final class LeaderLog {
         appender.run();
         atomic = false;
         return entry;
+    }
+
+    /** {@code subject} is a reservation ID, or the neighbour of a write-off. */
+    public @Nullable Termination findTermination(String subject) {
+        return find(Table.TERMINATION.createKey(ByteString.copyFromUtf8(subject)), Termination.parser());
     }
 
     public @Nullable Group findGroup(ByteString groupKey) {

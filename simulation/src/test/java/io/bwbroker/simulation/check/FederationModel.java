@@ -142,7 +142,7 @@ public final class FederationModel implements Observer {
                 segment != null
                         && (segment.hasHold()
                                 ? segment.hasReleasedAtS() && !segment.getCreditPending()
-                                : writtenOffIds.contains(envelope.to()));
+                                : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains));
             case ABORT ->
                 !isHonest(attempt)
                         || (origin.findHold(key) == null
@@ -179,7 +179,8 @@ public final class FederationModel implements Observer {
     }
 
     boolean isHonest(Reservation reservation) {
-        return reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
+        return !reservation.getNeverConfirmed()
+                && reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
     }
 
     private boolean isHonest(Attempt attempt) {

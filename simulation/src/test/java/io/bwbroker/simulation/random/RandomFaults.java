@@ -28,6 +28,7 @@ final class RandomFaults {
     private final List<Kind> kinds = new ArrayList<>();
     private final long maxDurationUs;
     private boolean stopped;
+    private SimulatedDomain deadDomain;
 
     RandomFaults(Federation federation) {
         this.federation = federation;
@@ -42,6 +43,11 @@ final class RandomFaults {
 
     void stop() {
         stopped = true;
+    }
+
+    void stopDomainForGood(String domainId) {
+        deadDomain = federation.getDomain(domainId);
+        IntStream.range(0, deadDomain.getNodeCount()).forEach(deadDomain::crash);
     }
 
     void injectFault() {
@@ -86,7 +92,11 @@ final class RandomFaults {
     private void crash(SimulatedDomain domain, int nodeIndex) {
         domain.crash(nodeIndex);
         Disk disk = scheduler.drawBoolean(0.7) ? Disk.INTACT : scheduler.drawElement(List.of(Disk.values()));
-        scheduleRecovery(() -> domain.restart(nodeIndex, disk));
+        scheduleRecovery(() -> {
+            if (domain != deadDomain) {
+                domain.restart(nodeIndex, disk);
+            }
+        });
     }
 
     private void cutBorder(int cutCount, long maxPeriodUs) {

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.random;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.simulation.check.CheckedFederation;
+import io.bwbroker.simulation.check.DeadCarrierChecker;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -19,6 +20,12 @@ final class RandomRun {
     private RandomRun() {}
 
     static CheckedFederation run(long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
+        return run(seed, groupFactory, false);
+    }
+
+    /** With {@code stopsCarrier}, one domain stops for good during the last bursts, and is written off at the end. */
+    static CheckedFederation run(
+            long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory, boolean stopsCarrier) {
         Random random = new Random(new SplittableRandom(~seed).nextLong());
         FederationSpec spec = RandomTopology.generate(random);
         BrokerOptions options = new BrokerOptions(
@@ -34,6 +41,8 @@ final class RandomRun {
         RandomWorkload workload = new RandomWorkload(checked);
         RandomFaults faults = new RandomFaults(federation);
         double faultProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.9));
+        String deadId = spec.listDomainIds()
+                .get(Math.floorMod(seed, spec.listDomainIds().size()));
         for (int burstIndex = random.nextInt(5, 25); burstIndex > 0; burstIndex--) {
             // Faults fall within the few rounds that the calls of a burst take.
             long burstDurationUs = 4 * conditions.replicationRoundUs() + 10 * conditions.hopDelayUs();
@@ -46,12 +55,21 @@ final class RandomRun {
             while (seed % 5 < 2 && scheduler.drawBoolean(0.5)) {
                 scheduler.schedule(random.nextLong(burstDurationUs), workload::makeDisruption);
             }
+            if (stopsCarrier && burstIndex == 3) {
+                scheduler.schedule(random.nextLong(burstDurationUs), () -> faults.stopDomainForGood(deadId));
+            }
             while (scheduler.drawBoolean(faultProbability * 0.8)) {
                 scheduler.schedule(random.nextLong(2 * burstDurationUs), faults::injectFault);
             }
             scheduler.runForMs(burstDurationUs / 1000 + scheduler.drawDurationUs(1_000, 6_000_000) / 1000);
         }
         faults.stop();
+        if (stopsCarrier) {
+            federation.heal();
+            faults.stopDomainForGood(deadId);
+            new DeadCarrierChecker(checked, deadId).checkProgressAndWriteOff();
+            return checked;
+        }
         if (seed % 5 < 2) {
             // The holds of a reroute begin only when its notice has arrived.
             federation.heal();

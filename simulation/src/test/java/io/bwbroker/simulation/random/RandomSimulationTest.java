@@ -23,12 +23,17 @@ import org.junit.jupiter.api.TestInfo;
 class RandomSimulationTest {
     @Test
     void abstractBackendKeepsInvariants(TestInfo test) {
-        runSeeds(test, AbstractGroup::new, 500);
+        runSeeds(test, seed -> RandomRun.run(seed, AbstractGroup::new), 500);
+    }
+
+    @Test
+    void abstractBackendFinishesAroundADeadCarrier(TestInfo test) {
+        runSeeds(test, seed -> RandomRun.run(seed, AbstractGroup::new, true), 100);
     }
 
     @Test
     void raftBackendKeepsInvariants(TestInfo test) {
-        runSeeds(test, RaftGroup::new, 50);
+        runSeeds(test, seed -> RandomRun.run(seed, RaftGroup::new), 50);
     }
 
     @Test
@@ -41,8 +46,7 @@ class RandomSimulationTest {
                 .isEqualTo(computeTraceHashes(RaftGroup::new));
     }
 
-    private static void runSeeds(
-            TestInfo test, Function<SimulatedDomain, ReplicationGroup> groupFactory, long seedCountPerCore) {
+    private static void runSeeds(TestInfo test, Function<Long, CheckedFederation> run, long seedCountPerCore) {
         String methodName = test.getTestMethod().orElseThrow().getName();
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         long seedCount = Long.getLong(
@@ -51,7 +55,7 @@ class RandomSimulationTest {
         Map<String, Long> outcomeCounts = new ConcurrentSkipListMap<>();
         Seeds.streamSeeds(firstSeed, seedCount).parallel().forEach(seed -> {
             try {
-                countOutcomes(RandomRun.run(seed, groupFactory), outcomeCounts);
+                countOutcomes(run.apply(seed), outcomeCounts);
             } catch (RuntimeException | AssertionError e) {
                 failures.put(seed, e);
             }
