@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
@@ -59,6 +60,20 @@ record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedId
                                                         .equals(other.getRequestId())))
                 .map(Reservations::getRoute)
                 .toList();
+    }
+
+    /** Returns the present routes of the backups that a revision changes together with its primary {@code member}. */
+    List<Route> listBackupRoutes(Reservation member) {
+        FeedState feed = member.hasIntent() && Reservations.isPrimary(member) ? feeds.getFeed(member) : null;
+        return feed == null
+                ? List.of()
+                : feed.listBooked().stream()
+                        .filter(booked -> members.stream()
+                                .anyMatch(backup -> isBackupOf(backup, member)
+                                        && backup.getPathList().equals(booked.getPathList())))
+                        .map(Reservations::getRoute)
+                        .distinct()
+                        .toList();
     }
 
     void checkDepth(Reservation member) {

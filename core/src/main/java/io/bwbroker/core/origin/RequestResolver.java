@@ -207,9 +207,12 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                     destinationDomain,
                     exclusions);
         }
-        Exclusions diverse = exclusions;
-        for (Route route : Iterables.concat(primaryRoutes, diversity.listBookedRoutes(reservation))) {
-            diverse = diverse.withRoute(route);
+        Exclusions diverse = addRoutes(addRoutes(exclusions, primaryRoutes), diversity.listBookedRoutes(reservation));
+        // A primary that must move leaves its backups their paths, and so their prices, if it can.
+        Exclusions preferred = addRoutes(diverse, diversity.listBackupRoutes(reservation));
+        if (fixedRoute != null
+                || (firstRoute != null && exclusions.allowsRoute(firstRoute) && !preferred.allowsRoute(firstRoute))) {
+            preferred = diverse;
         }
         RouteSearch search = new RouteSearch(
                 state,
@@ -217,12 +220,24 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 destinationDomain,
                 fixedRoute,
                 firstRoute,
-                diverse,
+                preferred,
                 protectable || request.getProtectable());
-        if (reservation.getMayShareLinks() && !diverse.equals(exclusions)) {
-            search.setFallbackExclusions(exclusions);
+        if (Feeds.isChange(reservation)) {
+            search.setFallbackExclusions(
+                    Stream.of(preferred, diverse, reservation.getMayShareLinks() ? exclusions : diverse)
+                            .distinct()
+                            .skip(1)
+                            .toList());
         }
         return search;
+    }
+
+    private static Exclusions addRoutes(Exclusions exclusions, List<Route> routes) {
+        Exclusions result = exclusions;
+        for (Route route : routes) {
+            result = result.withRoute(route);
+        }
+        return result;
     }
 
     private @Nullable Route findFirstRoute(List<String> path, String destinationDomain, Exclusions exclusions) {

@@ -45,8 +45,8 @@ final class RouteSearch {
     private final @Nullable Route firstRoute;
 
     private Exclusions initialExclusions;
-    /** What to avoid instead, once no route that avoids {@code initialExclusions} is left. */
-    private @Nullable Exclusions fallbackExclusions;
+    /** What to avoid instead, in turn, once no route that avoids {@code initialExclusions} is left. */
+    private List<Exclusions> fallbackExclusions = List.of();
 
     private final List<Exclusions.Border> unreachableBorders = new ArrayList<>();
     /** Created on first use, because most requests take their first route. */
@@ -78,21 +78,21 @@ final class RouteSearch {
         this.protectable = protectable && !destinationDomain.equals(state.getDomainId());
     }
 
-    void setFallbackExclusions(Exclusions exclusions) {
+    void setFallbackExclusions(List<Exclusions> exclusions) {
         fallbackExclusions = exclusions;
     }
 
     /** {@code preferred} breaks ties between routes of equal length. */
     Selection selectRoute(Predicate<Route> preferred) {
         Selection selection = selectAllowedRoute(preferred);
-        if (fallbackExclusions == null || selection instanceof Candidate) {
+        if (fallbackExclusions.isEmpty() || selection instanceof Candidate) {
             return selection;
         }
-        initialExclusions = fallbackExclusions;
-        fallbackExclusions = null;
+        initialExclusions = fallbackExclusions.getFirst();
+        fallbackExclusions = fallbackExclusions.subList(1, fallbackExclusions.size());
         knowledge = null;
         refusalCount = 0;
-        return selectAllowedRoute(preferred);
+        return selectRoute(preferred);
     }
 
     private Selection selectAllowedRoute(Predicate<Route> preferred) {
