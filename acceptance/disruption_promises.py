@@ -9,6 +9,8 @@ from acceptance.topology import Json, list_links
 
 # By domain ID and customer, which is empty for the operator's feed.
 Feeds = dict[tuple[str, str], list[Json]]
+# The events about a whole feed, which test_feeds.py checks.
+FEED_TYPES = ("restored", "unprotected", "protected", "revised")
 
 
 def check_reports(record: Record) -> Iterator[str]:
@@ -69,7 +71,7 @@ def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
             elif not customer:
                 yield from check_allocation_events(domain_id, reservation, actual[reservation_id])
             else:
-                types = [event["type"] for event in actual[reservation_id]]
+                types = [event["type"] for event in actual[reservation_id] if event["type"] not in FEED_TYPES]
                 is_own = reservation_id.startswith(f"{domain_id}/{customer}/")
                 is_impaired = is_own and any(item["type"] == "outage" for item in reservation.get("disruptions", []))
                 expected = list_expected_types(reservation) if is_own else []

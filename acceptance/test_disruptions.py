@@ -90,7 +90,7 @@ class DisruptionTest(DisruptionTestCase):
         self.assertEqual(reroute["path"], C_PATH)
         for name in ("start", "end", "mbps", "labels", "total_micros"):
             self.assertEqual(reroute[name], feed[name])
-        self.assertEqual(self.list_event_types(feed), ["confirmed", "impaired", "replaced"])
+        self.assertEqual(self.list_event_types(feed), ["confirmed", "impaired", "replaced", "restored"])
         self.assertEqual(self.read_document(later), later)
         self.assert_refused("capacity", "b", "z-b", path=B_PATH, mbps=1)
         withdraw_outage(self.cluster, answer["id"], outage)

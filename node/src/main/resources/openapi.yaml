@@ -1316,6 +1316,7 @@ components:
       required: [feed_id]
       properties:
         feed_id: {type: string}
+        revision_id: {type: string, description: "Default: the group's ID."}
         start: {$ref: "#/components/schemas/RequestTime"}
         end: {$ref: "#/components/schemas/RequestTime"}
         duration_s: {type: integer, format: int64}

@@ -238,7 +238,8 @@ final class Feeds {
     /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
     private void appendRevision(
             Group group, FeedChange change, List<Reservation> members, List<Reservation> releasing) {
-        String groupId = Revisions.createGroupId(change.getFeedId(), Revisions.getChangeId(group.getGroupId()));
+        String groupId = Revisions.createGroupId(
+                change.getFeedId(), Revisions.getRevisionId(change.getRevision(), group.getGroupId()));
         if (!group.getGroupId().isEmpty()
                 && log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), groupId)) == null) {
             Predicate<Reservation> isInFeed =
@@ -247,7 +248,9 @@ final class Feeds {
                     .setGroup(Group.newBuilder()
                             .setCustomer(group.getCustomer())
                             .setGroupId(groupId)
-                            .addChanges(change)
+                            .addChanges(change.toBuilder()
+                                    .setRevision(
+                                            change.getRevision().toBuilder().clearRevisionId()))
                             .addAllRequestIds(members.stream()
                                     .filter(isInFeed)
                                     .map(Reservation::getRequestId)

@@ -139,6 +139,14 @@ final class GroupPlan {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE, "feed_id", "the revision of " + feedId + " is being recovered");
         }
+        String revisionId = Revisions.getRevisionId(revision, group.getGroupId());
+        Group earlier = coordinator
+                .getLog()
+                .findGroup(StoreKeys.createGroupKey(group.getCustomer(), Revisions.createGroupId(feedId, revisionId)));
+        if (earlier != null && earlier.getChangesCount() > 0) {
+            throw new InvalidInputException(
+                    Reply.Kind.PARAMETER_MISMATCH, "revision_id", revisionId + " was used outside this group");
+        }
         // A recovered member has brought its intent along, and extend_s must not apply twice.
         FeedIntent intent =
                 recovered.stream().anyMatch(member -> member.getFeedId().equals(feedId))
@@ -146,7 +154,7 @@ final class GroupPlan {
                         : Revisions.reviseIntent(feed.getIntent(), revision);
         FeedPlanner.Plan plan = resolver.resolveRevision(feed, revision, intent);
         for (Reservation member : plan.members()) {
-            String memberId = createRequestId(feed, member);
+            String memberId = createRequestId(feed, member, revisionId);
             members.add(member.toBuilder()
                     .setRequestId(memberId)
                     .setGroupId(group.getGroupId())
@@ -163,13 +171,11 @@ final class GroupPlan {
     }
 
     /** Prefers an ID that the customer can predict. */
-    private String createRequestId(FeedState feed, Reservation member) {
+    private String createRequestId(FeedState feed, Reservation member, String revisionId) {
         boolean backup = !Reservations.isPrimary(member);
         String requestId = member.getFeedId()
                 + (backup ? ":backup" : "")
-                + (backup && !feed.getIntent().containsBackups(member.getLegId())
-                        ? ""
-                        : ":" + Revisions.getChangeId(group.getGroupId()));
+                + (backup && !feed.getIntent().containsBackups(member.getLegId()) ? "" : ":" + revisionId);
         return Identifiers.isValidRequestId(requestId)
                         && feeds.findReservation(group.getCustomer(), requestId) == null
                         && !group.getRequestIdsList().contains(requestId)

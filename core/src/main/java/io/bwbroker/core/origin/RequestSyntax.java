@@ -84,13 +84,15 @@ final class RequestSyntax {
             switch (name) {
                 case "source", "destination", "backup_source", "backup_destination" ->
                     Identifiers.checkName(name, (String) value);
+                case "revision_id" -> Identifiers.checkRequestId(name, (String) value);
                 case "mbps", "backup_mbps" -> checkRange(name, (Long) value, 1, Limits.MAX_MBPS);
                 case "duration_s", "extend_s" -> checkRange(name, (Long) value, 1, Limits.MAX_DURATION_S);
                 case "max_price_micros", "max_total_micros" -> checkRange(name, (Long) value, 0, Long.MAX_VALUE);
                 case "reroute_percent" -> checkRange(name, (Integer) value, 0, MAX_REROUTE_PERCENT);
                 default -> {}
             }
-            if (revision.getClearedFieldsList().contains(name) || (revision.getRelease() && !name.equals("release"))) {
+            if (revision.getClearedFieldsList().contains(name)
+                    || (revision.getRelease() && !name.equals("release") && !name.equals("revision_id"))) {
                 throw new InvalidInputException(
                         revision.getRelease() ? "release" : "clear",
                         "cannot be combined with a value of " + JSON_NAMES.getOrDefault(name, name));

@@ -42,7 +42,7 @@ final class RerouteFailures {
     /** Up to a page of reservations without a stored refusal are tried in any case, so that their customers learn the cause. */
     boolean mustFail(FeedPlanner planner, Reservation old) {
         if (failureCount < Sweep.PAGE_SIZE
-                && !planner.state().feed().getRefusedReroutesList().contains(old.getRequestId())) {
+                && !planner.state().feed().getRefusedReroutesOrDefault(old.getRequestId(), false)) {
             return false;
         }
         Reservation reroute = planner.planReroute(old, old.getTotalMicros());

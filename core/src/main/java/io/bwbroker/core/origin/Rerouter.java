@@ -19,6 +19,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -164,11 +165,12 @@ final class Rerouter {
         triedIds.add(old.getRequestId());
         Runnable next = () -> scheduler.enqueue(() -> continueFeed(watch, triedIds));
         Reservation reroute = planReroute(feed, old);
-        if (!feed.feed().getRefusedReroutesList().contains(old.getRequestId())) {
+        if (!feed.feed().containsRefusedReroutes(old.getRequestId())) {
             startTransaction(feed, old, reroute, next);
             return;
         }
-        // The first refusal has told the customer why. A quote stores none.
+        // A quote stores no refusal. Only the first refusal, and the first lasting one, are stored to tell the customer
+        // why.
         RequestQueue.Permit permit = createPermit(reroute);
         Quote quote;
         try {
@@ -182,7 +184,9 @@ final class Rerouter {
         quote.addListener(null, result -> {
             permit.release();
             FeedState current = findUnlocked(watch);
-            if (result.hasRefusal()) {
+            if (result.hasRefusal()
+                    && (isTransient(result.getRefusal())
+                            || feed.feed().getRefusedReroutesOrThrow(old.getRequestId()))) {
                 failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
             } else if (current != null
                     && new FeedPlanner(current, feeds.getNowS())
@@ -212,13 +216,17 @@ final class Rerouter {
                     if (result.hasRefusal()) {
                         failures.addFailure(
                                 new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
-                        Feed.Builder refused =
-                                feeds.getFeed(old).feed().toBuilder().addRefusedReroutes(old.getRequestId());
+                        Feed.Builder refused = feeds.getFeed(old).feed().toBuilder()
+                                .putRefusedReroutes(old.getRequestId(), !isTransient(result.getRefusal()));
                         log.append(LogRecord.newBuilder()
                                 .setFeed(FeedRecord.newBuilder().setFeed(refused)));
                     }
                     next.run();
                 });
+    }
+
+    private static boolean isTransient(Refusal refusal) {
+        return refusal.getReason() == Refusal.Reason.TIMEOUT || refusal.getReason() == Refusal.Reason.UNREACHABLE;
     }
 
     private void finishFeed(FeedWatch watch, @Nullable FeedState feed) {

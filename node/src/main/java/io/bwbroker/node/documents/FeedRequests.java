@@ -5,6 +5,7 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Path;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Parses the body of a revision. It checks types only; the broker validates the values. */
 public final class FeedRequests {
@@ -28,6 +29,9 @@ public final class FeedRequests {
             "release",
             "clear");
 
+    static final List<String> GROUP_FIELDS =
+            Stream.concat(Stream.of("revision_id"), FIELDS.stream()).toList();
+
     private FeedRequests() {}
 
     public static FeedRevision parseRevision(byte[] bytes) {
@@ -36,7 +40,7 @@ public final class FeedRequests {
 
     static FeedRevision createRevision(JsonReader body) {
         FeedRevision.Builder revision = FeedRevision.newBuilder();
-        for (String name : FIELDS) {
+        for (String name : GROUP_FIELDS) {
             JsonReader field = body.getField(name);
             if (field.isPresent()) {
                 copyField(name, field, revision);
@@ -69,6 +73,7 @@ public final class FeedRequests {
             case "max_price_micros" -> revision.setMaxPriceMicros(field.getLong());
             case "reroute_percent" -> revision.setReroutePercent(ReservationRequests.getReroutePercent(field));
             case "max_total_micros" -> revision.setMaxTotalMicros(field.getLong());
+            case "revision_id" -> revision.setRevisionId(field.getString());
             case "release" -> revision.setRelease(field.getBoolean());
             case "clear" -> revision.addAllClearedFields(new TreeSet<>(field.getStrings()));
             default -> throw new IllegalStateException("FIELDS has a name without a case: " + name);

@@ -50,7 +50,7 @@ public final class ReservationRequests {
                         ? parseElements(reservations, "request_id", FIELDS, ReservationRequests::createRequest)
                         : Map.of(),
                 revisions.isPresent()
-                        ? parseElements(revisions, "feed_id", FeedRequests.FIELDS, FeedRequests::createRevision)
+                        ? parseElements(revisions, "feed_id", FeedRequests.GROUP_FIELDS, FeedRequests::createRevision)
                         : Map.of());
     }
 

@@ -144,7 +144,7 @@ public final class FeedEditor {
         feed.setReleased(revision.getRelease()
                 || (feed.getReleased() && getState().listBooked().isEmpty()));
         if (!groupId.isEmpty()) {
-            feed.setChangedBy(Revisions.getChangeId(groupId));
+            feed.setChangedBy(Revisions.getRevisionId(revision, groupId));
         }
         if (revision.hasLabels()) {
             feed.clearLabels().putAllLabels(revision.getLabels().getValuesMap());

@@ -24,13 +24,19 @@ public final class Revisions {
     }
 
     /** Returns the ID that the customer gave to the group or revision with {@code groupId}. */
-    public static String getChangeId(String groupId) {
+    static String getChangeId(String groupId) {
         return groupId.substring(groupId.indexOf('/') + 1);
+    }
+
+    /** Returns the ID of {@code revision} in the group {@code groupId}. */
+    public static String getRevisionId(FeedRevision revision, String groupId) {
+        return revision.hasRevisionId() ? revision.getRevisionId() : getChangeId(groupId);
     }
 
     /** Returns whether {@code revision} sets labels or limits and nothing else, so that it buys and releases nothing. */
     public static boolean hasOnlyTerms(FeedRevision revision) {
-        FeedRevision fields = revision.toBuilder().clearMaxTotalMicros().build();
+        FeedRevision fields =
+                revision.toBuilder().clearMaxTotalMicros().clearRevisionId().build();
         return !fields.equals(FeedRevision.getDefaultInstance())
                 && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())
                 && fields.toBuilder()
