@@ -296,6 +296,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         long startS = last == null ? feed.getIntent().getEndS() : last.getEndS();
         if (last == null) {
             last = Iterables.getLast(feed.listBooked(base.getLegId()), null);
+            startS = last != null && hasOwnTime(base) ? last.getEndS() : startS;
         }
         if (last == null
                 || feed.feed().getReleased()
@@ -365,6 +366,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         + (request.hasDurationS()
                                 ? request.getDurationS()
                                 : RequestSyntax.computeDurationS(startS, request.getEndS())));
+    }
+
+    /** Returns whether the leg of {@code member} was booked for another time than the reservation that it is diverse from. */
+    private boolean hasOwnTime(Reservation member) {
+        Reservation first = feeds.findReservation(member.getCustomer(), member.getLegId());
+        Reservation named = first == null
+                ? null
+                : feeds.findReservation(member.getCustomer(), first.getRequest().getDiverseFrom());
+        return first != null && named != null && !Reservations.overlap(first, named);
     }
 
     private static boolean isReleasedWithoutReplacement(Reservation reservation) {

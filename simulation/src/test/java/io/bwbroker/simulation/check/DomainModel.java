@@ -168,7 +168,26 @@ public final class DomainModel {
                         .add(BigInteger.valueOf(3_599_999))
                         .divide(BigInteger.valueOf(3_600_000))
                         .longValueExact();
-        verify(hold.getOffer().getPriceMicros() == expectedMicros, "expectedMicros=%s in %s", expectedMicros, hold);
+        long toleranceMicros = 0;
+        if (hold.getContext().getKeepsPrice() && hold.hasReplacement()) {
+            Hold old = findSegment(hold.getContext().getReplacedAttempt()).getHold();
+            Allocation sold = old.getAllocation();
+            double oldRate =
+                    (double) old.getOffer().getUsageMicros() / sold.getMbps() / (sold.getEndS() - sold.getStartS());
+            long keptS = Math.max(
+                    0,
+                    Math.min(sold.getEndS(), allocation.getEndS())
+                            - Math.max(sold.getStartS(), allocation.getStartS()));
+            expectedMicros -= Math.round(Math.max(0, rateMicros / 3_600_000.0 - oldRate)
+                    * keptS
+                    * Math.min(sold.getMbps(), allocation.getMbps()));
+            toleranceMicros = 2;
+        }
+        verify(
+                Math.abs(hold.getOffer().getPriceMicros() - expectedMicros) <= toleranceMicros,
+                "expectedMicros=%s in %s",
+                expectedMicros,
+                hold);
 
         String upstream = hold.getUpstreamDomain();
         if (!upstream.isEmpty() && config.getTerms().getAdmission().hasMaxHoldsPerNeighbour()) {
@@ -283,8 +302,20 @@ public final class DomainModel {
                 && first.getLegId().equals(second.getLegId());
     }
 
-    /** No two booked extensions of one chain buy the same time. */
+    /** An extension continues its leg, unless the customer has moved a part of the feed, and buys no time that the leg has. */
     private void checkExtension(Reservation extension) {
+        verify(
+                reservations.values().stream()
+                        .anyMatch(other -> (isSameLeg(other, extension)
+                                        && other.getEndS() == extension.getStartS()
+                                        && other.getMbps() == extension.getMbps()
+                                        && (other.getPathList().equals(extension.getPathList())
+                                                || other.getDisruptionsCount() > 0))
+                                || (other.getFeedId().equals(extension.getFeedId())
+                                        && other.getRequest().hasReplaces()
+                                        && !other.getRequest().getReroute())),
+                "%s continues no reservation",
+                extension);
         for (Reservation other : reservations.values()) {
             boolean booked =
                     other.getPhase() == Reservation.Phase.COMMITTING || other.getPhase() == Reservation.Phase.CONFIRMED;

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Reservation;
@@ -26,7 +27,7 @@ final class RequestChecker {
             return;
         }
         if (request.hasReplaces()) {
-            Reservation old = findReservation.apply(request.getReplaces());
+            Reservation old = findReservation.apply(result.getRequest().getReplaces());
             verify(
                     result.getMbps() == (request.hasMbps() ? request.getMbps() : old.getMbps())
                             && result.getDestination().equals(old.getDestination())
@@ -51,9 +52,9 @@ final class RequestChecker {
         }
         if (request.hasExtendedRequestId()) {
             Reservation extended = findReservation.apply(request.getExtendedRequestId());
-            valid &= extended.getPathList().equals(result.getPathList())
-                    && extended.getMbps() == result.getMbps()
-                    && extended.getEndS() <= result.getStartS();
+            // DomainModel compares it with the present reservations of that leg.
+            valid &= Reservations.getFeedId(extended).equals(result.getFeedId())
+                    && extended.getLegId().equals(result.getLegId());
         } else {
             valid &= request.getMbps() == result.getMbps()
                     && request.getDestination().equals(result.getDestination())

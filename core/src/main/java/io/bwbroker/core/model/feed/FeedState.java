@@ -153,7 +153,9 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         for (Reservation reservation : reservations) {
             if (reservation.getLegId().equals(legId)
                     && (Reservations.isBooked(reservation) || Reservations.isSettled(reservation))
-                    && (overlapsInterval(reservation) || (last != null && reservation.getStartS() <= last.getEndS()))
+                    && (overlapsInterval(reservation)
+                            || reservation.getStartS() == getIntent().getEndS()
+                            || (last != null && reservation.getStartS() <= last.getEndS()))
                     && (last == null || reservation.getEndS() > last.getEndS())) {
                 last = reservation;
             }
