@@ -106,6 +106,10 @@ record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedId
         if (other.equals(member)) {
             return false;
         }
+        // Otherwise the reroute that is to end the sharing of links could take the same links again.
+        if (member.getRequest().getReroute() && isBackupOf(member, other)) {
+            return true;
+        }
         if (named != null
                 && member.getRequest().hasDiverseFrom()
                 && Reservations.getOriginalId(other).equals(Reservations.getOriginalId(named))) {

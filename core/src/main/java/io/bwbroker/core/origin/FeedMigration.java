@@ -10,7 +10,6 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Event;
-import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -79,13 +78,7 @@ record FeedMigration(Feeds feeds, StoreReader reader) {
     }
 
     private boolean lacksFeed(Reservation row) {
-        return mayLackFeed(row)
-                && (Feeds.isChange(row)
-                        || reader.log()
-                                        .find(
-                                                StoreKeys.createFeedKey(row.getCustomer(), row.getRequestId()),
-                                                Feed.parser())
-                                == null);
+        return mayLackFeed(row) && (Feeds.isChange(row) || !feeds.needsRow(row));
     }
 
     /** A reservation with an outage needs the row of its feed, so that the origin watches it. */

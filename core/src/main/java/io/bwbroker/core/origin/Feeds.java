@@ -140,6 +140,10 @@ final class Feeds {
                     .addAllRelatedReservations(replaced)
                     .setConfirmation(true));
             releasing.addAll(replaced);
+            if (!isChange(member) && needsRow(member)) {
+                // After a recovery, the first reservation of a feed can be confirmed after others.
+                getEditor.apply(member).putReservation(member);
+            }
         }
         for (String requestId : group.getReleasedRequestIdsList()) {
             Reservation old = findReservation(group.getCustomer(), requestId);
@@ -175,12 +179,14 @@ final class Feeds {
 
     /** Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it. */
     LogRecord.Builder createRecord(Reservation reservation) {
-        if (!Reservations.wasConfirmed(reservation)
-                || (!isChange(reservation)
-                        && log.find(
-                                        StoreKeys.createFeedKey(reservation.getCustomer(), reservation.getRequestId()),
-                                        Feed.parser())
-                                == null)) {
+        Reservation old = reservation.getPhase() == Reservation.Phase.COMMITTING ? findReplaced(reservation) : null;
+        if (old != null && isUnreleased(old)) {
+            // The origin has freed the old allocation to make room for the recovered one.
+            LogRecord.Builder record =
+                    createRecord(beginReplacement(old, reservation).build());
+            return record.addRelatedReservations(record.getReservation()).setReservation(reservation);
+        }
+        if (!Reservations.wasConfirmed(reservation) || !needsRow(reservation)) {
             return LogRecord.newBuilder().setReservation(reservation);
         }
         Reservation released = migration.assignFeed(reservation);
@@ -230,6 +236,15 @@ final class Feeds {
         return record;
     }
 
+    /** Returns whether the feed of {@code reservation} cannot be derived from it alone. */
+    boolean needsRow(Reservation reservation) {
+        return isChange(reservation)
+                || log.find(
+                                StoreKeys.createFeedKey(reservation.getCustomer(), reservation.getRequestId()),
+                                Feed.parser())
+                        != null;
+    }
+
     /** Returns whether {@code reservation} joins a feed, rather than starts one. */
     static boolean isChange(Reservation reservation) {
         return !reservation.getFeedId().isEmpty() || RequestSyntax.findReferencedId(reservation.getRequest()) != null;
@@ -265,17 +280,28 @@ final class Feeds {
 
     /** Returns the reservation whose release {@code member} begins, if any. */
     private List<Reservation> addMember(FeedEditor editor, Reservation member, boolean confirming) {
-        Reservation old =
-                findReservation(member.getCustomer(), member.getRequest().getReplaces());
-        List<Reservation> releasing = old == null || !Reservations.isBooked(old)
-                ? List.of()
-                : List.of(Release.begin(log, old, member.getArrivalMs() / 1000)
-                        .setReplacedBy(member.getRequestId())
+        Reservation old = findReplaced(member);
+        List<Reservation> releasing = old != null && isUnreleased(old)
+                ? List.of(beginReplacement(old, member)
                         .setReplacementReported(confirming)
-                        .build());
+                        .build())
+                : List.of();
         releasing.forEach(editor::putReservation);
         editor.addMember(member, old);
         return releasing;
+    }
+
+    private @Nullable Reservation findReplaced(Reservation member) {
+        return findReservation(member.getCustomer(), member.getRequest().getReplaces());
+    }
+
+    private Reservation.Builder beginReplacement(Reservation old, Reservation member) {
+        return Release.begin(log, old, member.getArrivalMs() / 1000).setReplacedBy(member.getRequestId());
+    }
+
+    /** A recovery returns a confirmed reservation as committing. */
+    private static boolean isUnreleased(Reservation old) {
+        return Reservations.isBooked(old) || old.getPhase() == Reservation.Phase.COMMITTING;
     }
 
     private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {

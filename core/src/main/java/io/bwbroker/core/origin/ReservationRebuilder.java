@@ -14,6 +14,7 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a reservation that this origin has lost, or its release, from the receipt that a neighbour has returned. */
@@ -37,8 +38,11 @@ public record ReservationRebuilder(Coordinator coordinator) {
             return "its request is in progress";
         }
         ReservationRequest request = receipt.getReservation().getRequest();
-        String referencedId = RequestSyntax.findReferencedId(request);
-        if (referencedId == null || (request.hasDiverseFrom() && !awaitsPrimary)) {
+        String referencedId = Objects.requireNonNullElse(
+                RequestSyntax.findReferencedId(request),
+                receipt.getReservation().getFeedId());
+        boolean standsAlone = request.hasDiverseFrom() || RequestSyntax.findReferencedId(request) == null;
+        if (referencedId.isEmpty() || (standsAlone && !awaitsPrimary)) {
             return null;
         }
         Reservation referenced = findReservation(local, referencedId);

@@ -302,7 +302,7 @@ public final class DomainModel {
                 && first.getLegId().equals(second.getLegId());
     }
 
-    /** An extension continues its leg, unless the customer has moved a part of the feed, and buys no time that the leg has. */
+    /** An extension continues its leg, unless a part of the feed was moved or released, and buys no time that the leg has. */
     private void checkExtension(Reservation extension) {
         verify(
                 reservations.values().stream()
@@ -311,9 +311,9 @@ public final class DomainModel {
                                         && other.getMbps() == extension.getMbps()
                                         && (other.getPathList().equals(extension.getPathList())
                                                 || other.getDisruptionsCount() > 0))
-                                || (other.getFeedId().equals(extension.getFeedId())
-                                        && other.getRequest().hasReplaces()
-                                        && !other.getRequest().getReroute())),
+                                || (Reservations.getFeedId(other).equals(extension.getFeedId())
+                                        && other.getReleasedAtS() > 0
+                                        && !other.getReplacedBy().startsWith("reroute-"))),
                 "%s continues no reservation",
                 extension);
         for (Reservation other : reservations.values()) {

@@ -52,7 +52,10 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 ? member
                 : reader.findRow(StoreKeys.createReservationKey(customer, feedId), Reservation.parser());
         // A restore can lose the first reservation for good.
-        return deriveFrom(first != null && Reservations.wasConfirmed(first) ? first : member);
+        return deriveFrom(
+                first != null && (Reservations.wasConfirmed(first) || first.getPhase() == Reservation.Phase.COMMITTING)
+                        ? first
+                        : member);
     }
 
     /** Returns null unless {@code reservation} has started a feed. */
@@ -91,7 +94,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 .addRequestIds(reservation.getRequestId())
                 .setCreatedMs(reservation.getArrivalMs())
                 .setChangedBy(reservation.getRequestId())
-                .setReleased(!Reservations.isBooked(reservation) && !Reservations.isSettled(reservation));
+                .setReleased(reservation.getReleasedAtS() > 0 && !Reservations.isSettled(reservation));
         if (Requests.hasCustomerPriceLimit(request)) {
             feed.setMaxPriceMicros(request.getMaxPriceMicros());
         }
