@@ -33,6 +33,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.instance }} has been recovering for 5 minutes."
+      - alert: BwbrokerDomainSuspended
+        expr: max by (domain) (bwbroker_domain_suspended and bwbroker_is_leader == 1) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Domain {{ $labels.domain }} admits nothing after a restart, a restore or a rollback."
+      - alert: BwbrokerDomainRecoveryIncomplete
+        expr: max by (domain) (bwbroker_domain_recovery_incomplete and bwbroker_is_leader == 1) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Domain {{ $labels.domain }} has not finished its recovery from the neighbours."
       - alert: BwbrokerCertificateExpiring
         expr: bwbroker_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -17,10 +17,17 @@ tests:
       - {series: 'bwbroker_neighbour_connected{domain="isolated", neighbour="x"}', values: 0x10}
       - {series: 'bwbroker_recovering{domain="recovering", instance="r1"}', values: 1x10}
       - {series: 'bwbroker_certificate_expiry_timestamp_seconds{domain="expiring"}', values: 86400x10}
+      - {series: 'bwbroker_domain_suspended{domain="healthy", instance="h1"}', values: 0x10}
+      - {series: 'bwbroker_domain_recovery_incomplete{domain="healthy", instance="h1"}', values: 0x10}
+      - {series: 'bwbroker_is_leader{domain="restored", instance="t1"}', values: 1x10}
+      - {series: 'bwbroker_domain_suspended{domain="restored", instance="t1"}', values: 1x10}
+      - {series: 'bwbroker_domain_recovery_incomplete{domain="restored", instance="t1"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, domain) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
+          - {labels: '{alertname="BwbrokerDomainSuspended", domain="restored"}', value: 1}
+          - {labels: '{alertname="BwbrokerDomainRecoveryIncomplete", domain="restored"}', value: 1}
           - {labels: '{alertname="BwbrokerOldHold", domain="stalled"}', value: 1}
           - {labels: '{alertname="BwbrokerNoLeader", domain="leaderless"}', value: 1}
           - {labels: '{alertname="BwbrokerNoLeader", domain="down"}', value: 1}

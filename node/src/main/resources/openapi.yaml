@@ -1731,9 +1731,20 @@ components:
           description: Admit although a neighbour is not recovered. Its capacity may then be sold twice.
     Recovery:
       type: object
-      required: [state, recovered_count, neighbours, conflicts]
+      required: [state, recovered_count, incarnation, configuration_lost, blocked_links, neighbours, conflicts]
       properties:
-        state: {type: string, enum: [serving, recovering, awaiting_resume]}
+        state: {type: string, enum: [serving, awaiting_neighbour, recovering, awaiting_resume]}
+        incarnation:
+          type: integer
+          format: int64
+          description: Grows with every restore and every detected rollback. 0 before the first.
+        configuration_lost:
+          type: boolean
+          description: A neighbour has seen changes of the configuration that the suspended domain no longer has.
+        blocked_links:
+          type: array
+          description: The links that are not sold during the time of a record that cannot be applied yet.
+          items: {type: string}
         recovered_count:
           type: integer
           format: int64
@@ -1744,14 +1755,14 @@ components:
         neighbours: {type: array, items: {$ref: "#/components/schemas/RecoveryNeighbour"}}
         conflicts:
           type: array
-          description: Up to 100 authentic records that cannot be applied yet.
+          description: Up to 100 records that cannot be applied or verified.
           items: {$ref: "#/components/schemas/RecoveryConflict"}
     RecoveryNeighbour:
       type: object
       required: [domain, state]
       properties:
         domain: {type: string}
-        state: {type: string, enum: [unheard, scanning, awaiting_holds, awaiting_neighbour, conflict, recovered]}
+        state: {type: string, enum: [unheard, scanning, awaiting_holds, awaiting_neighbour, applying, conflict, unverified, recovered]}
     RecoveryConflict:
       type: object
       required: [reservation_id, neighbour, detail]

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "resume",
         description =
-                "Admits new reservations again after a restore, once the domain has recovered from every neighbour.")
+                "Admits new reservations again after a restore or a rollback, once the domain has recovered from every"
+                        + " neighbour, or after a restart during which no neighbour is reachable.")
 final class ResumeCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MS = 200;
 
@@ -52,7 +53,16 @@ final class ResumeCommand implements Callable<Integer> {
             }
             JsonNode after = operator.call("POST", "/v1/domain/resume", Map.of("force", force));
             listProblems(after).forEach(problem -> System.out.println("Not recovered: " + problem + "."));
-            if (!before.path("state").asText().equals("serving")) {
+            if (before.path("configuration_lost").asBoolean()) {
+                System.out.println(
+                        "Changes of the configuration were lost. Repeat any revocation, outage or other change that you have not repeated yet.");
+            }
+            after.path("blocked_links")
+                    .forEach(link ->
+                            System.out.println("Not sold during the time of a conflict: " + link.asText() + "."));
+            if (before.path("state").asText().equals("awaiting_neighbour")) {
+                System.out.println("No neighbour has confirmed that the domain's data is current.");
+            } else if (!before.path("state").asText().equals("serving")) {
                 System.out.println("Commits and releases recovered from neighbours: "
                         + after.path("recovered_count").asLong()
                         + ". No neighbour knows of reservations between two sites of this domain.");
@@ -90,6 +100,8 @@ final class ResumeCommand implements Callable<Integer> {
             case "scanning" -> "is still sending its records";
             case "awaiting_holds" -> "has holds that may still commit";
             case "awaiting_neighbour" -> "is recovering too";
+            case "applying" -> "has sent records that wait for others";
+            case "unverified" -> "has sent records that cannot be verified";
             case "conflict" -> "has reservations that cannot be applied";
             default -> "is " + state;
         };

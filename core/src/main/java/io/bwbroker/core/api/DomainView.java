@@ -33,6 +33,8 @@ public interface DomainView {
     /** Returns the counts of ledger records. The MAC key is cleared. */
     StateHeader getCounts();
 
+    RecoveryReport.State getRecoveryState();
+
     /** Returns the number of reservations that are undecided or committing. */
     int getOpenReservationCount();
 }

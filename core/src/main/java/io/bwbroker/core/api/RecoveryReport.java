@@ -1,23 +1,33 @@
 package io.bwbroker.core.api;
 
+import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How far a domain has recovered from a restore or a rollback.
  *
  * @param recoveredCount the commits and releases that the domain has ever taken from its neighbours
  * @param resumedAtMs when the last suspension ended, or 0
- * @param conflicts the first of the authentic records that cannot be applied yet
+ * @param incarnation changes with every loss of data that the domain notices; 0 before the first
+ * @param configLost whether the suspended domain has lost changes of its configuration
+ * @param conflicts the first of the records that cannot be applied or verified
+ * @param blockedLinks the links that are not sold during the time of such a record
  */
 public record RecoveryReport(
         State state,
         long recoveredCount,
         long resumedAtMs,
+        long incarnation,
+        boolean configLost,
         Map<String, NeighbourState> neighbours,
-        List<Conflict> conflicts) {
+        List<Conflict> conflicts,
+        List<String> blockedLinks) {
     public enum State {
         SERVING,
+        /** All nodes have restarted, and no neighbour has vouched for the state. */
+        AWAITING_NEIGHBOUR,
         RECOVERING,
         AWAITING_RESUME
     }
@@ -30,9 +40,23 @@ public record RecoveryReport(
         AWAITING_HOLDS,
         /** The neighbour is recovering too, and has not heard all of its own neighbours. */
         AWAITING_NEIGHBOUR,
+        /** Its records have arrived, and some wait for others. */
+        APPLYING,
         CONFLICT,
+        /** A record lacks this domain's signature, or the scan does not match its checksum. */
+        UNVERIFIED,
         RECOVERED
     }
 
     public record Conflict(String reservationId, String neighbour, String detail) {}
+
+    /** Returns the state that {@code header} shows, on any node. */
+    public static State getState(StateHeader header, Set<String> neighbourIds) {
+        if (header.getRecovery().getSuspended()) {
+            return header.getRecovery().getRecoveredNeighboursList().containsAll(neighbourIds)
+                    ? State.AWAITING_RESUME
+                    : State.RECOVERING;
+        }
+        return header.getEpoch() != 0 && header.getVerifiedTerm() == 0 ? State.AWAITING_NEIGHBOUR : State.SERVING;
+    }
 }

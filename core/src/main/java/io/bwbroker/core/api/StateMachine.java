@@ -24,6 +24,9 @@ public interface StateMachine {
     /** Called once a record of {@code term} is durable and every earlier entry has been applied. */
     void onLeadershipGained(int term);
 
+    /** Called when this node has caught up with a running leader of {@code term}. */
+    default void onLeaderObserved(int term) {}
+
     /** Discards all state that is not durable. Called before any entry of a later term is applied. */
     void onLeadershipLost();
 

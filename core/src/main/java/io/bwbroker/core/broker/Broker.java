@@ -28,6 +28,7 @@ import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.origin.PendingCalls;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.ConfigChanges;
@@ -82,22 +83,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             TerminationHandler terminations,
             EventFeeds feeds) {}
 
-    /** How long a new leader waits for the evidence of a neighbour. The standby connections of a failover need one round trip. */
-    private static final long WITNESS_TIMEOUT_MS = 300;
-    /** A node that has just started, as every rolled-back one has, must first connect. */
-    private static final long STARTUP_WITNESS_TIMEOUT_MS = 2000;
-
-    private static final long STARTUP_PERIOD_MS = 10_000;
-
     private final String domainId;
     private final Supplier<DomainConfig> bootstrapConfig;
     private final KeyValueStore store;
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
-    private final long startMs;
+    private final Set<String> heardNeighbours = new TreeSet<>();
     private final Set<String> connectedNeighbours = new TreeSet<>();
     private DomainState state;
     private @Nullable Leadership leadership;
+    /** The first term in which this process has led, or has followed a running leader. */
+    private int firstLiveTerm = Integer.MAX_VALUE;
 
     /** {@code bootstrapConfig} is called only if this node becomes the first leader of the domain. */
     public Broker(
@@ -111,7 +107,6 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         this.store = store;
         this.environment = environment;
         this.options = options;
-        this.startMs = environment.getMonotonicMs();
         this.state = new DomainState(domainId, new MemoryStore(), environment::onConfigDurable);
     }
 
@@ -135,28 +130,38 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         if (leadership == null) {
             state.applyDurableEntry(entry);
         } else {
-            runAsLeader(leader -> leader.log.completeOldestEntry());
+            runAsLeader(leader -> {
+                leader.log.completeOldestEntry();
+                leader.guard.onEntryDurable();
+            });
         }
     }
 
     @Override
     public void onLeadershipGained(int term) {
         LeaderLog log = new LeaderLog(term, state, store, environment::getDomainTimeMs);
-        boolean starting = environment.getMonotonicMs() - startMs < STARTUP_PERIOD_MS;
-        long witnessTimeoutMs = starting ? STARTUP_WITNESS_TIMEOUT_MS : WITNESS_TIMEOUT_MS;
+        // A domain's first leader has nothing to lose.
+        boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
+        onLeaderObserved(term);
         connectedNeighbours.clear();
-        startHandlers(log, state.isBootstrapped() ? witnessTimeoutMs : 0);
+        heardNeighbours.clear();
+        startHandlers(log, verified);
+    }
+
+    @Override
+    public void onLeaderObserved(int term) {
+        firstLiveTerm = Math.min(firstLiveTerm, term);
     }
 
     /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */
     private void restartHandlers() {
         Leadership previous = Objects.requireNonNull(leadership, "not the leader");
-        startHandlers(previous.log, 0);
+        startHandlers(previous.log, /* verified= */ true);
         List.copyOf(connectedNeighbours).forEach(this::onNeighbourConnected);
         previous.calls.failAll();
     }
 
-    private void startHandlers(LeaderLog log, long witnessTimeoutMs) {
+    private void startHandlers(LeaderLog log, boolean verified) {
         Scheduler scheduler = new Scheduler(environment::getMonotonicMs);
         ClockGuard clockGuard = new ClockGuard(state, log, scheduler, environment, options);
         StoreReader reader = new StoreReader(store, log, scheduler);
@@ -173,7 +178,16 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                     .markAwaited();
         }
         RollbackGuard guard = new RollbackGuard(
-                state, log, reader, scheduler, clockGuard, environment, options, this::restartHandlers);
+                state,
+                log,
+                reader,
+                scheduler,
+                clockGuard,
+                environment,
+                options,
+                heardNeighbours,
+                originId -> Objects.requireNonNull(leadership).outages.repeatNotices(originId),
+                this::restartHandlers);
         Coordinator coordinator = guard.getCoordinator();
         CustomerHandler customers = new CustomerHandler(state, log, reader, environment, coordinator);
         NoticeSender notices = new NoticeSender(
@@ -181,7 +195,15 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 scheduler,
                 environment,
                 new DisruptionRecorder(
-                        state, log, reader, scheduler, clockGuard, environment, coordinator, guard::isOperating),
+                        state,
+                        log,
+                        reader,
+                        scheduler,
+                        clockGuard,
+                        environment,
+                        coordinator,
+                        guard::isOperating,
+                        guard::isComplete),
                 guard::hasCollected);
         TerminationHandler terminations =
                 new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
@@ -205,7 +227,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new EventFeeds(state, reader, scheduler));
         runAsLeader(leader -> {
             clockGuard.start();
-            leader.guard.start(witnessTimeoutMs);
+            leader.guard.start(verified);
         });
     }
 
@@ -234,7 +256,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void onNeighbourConnected(String neighbourId) {
         connectedNeighbours.add(neighbourId);
         runAsLeader(leader -> {
-            leader.guard.sendEvidence(neighbourId);
+            leader.guard.onNeighbourConnected(neighbourId);
             leader.participant.onNeighbourConnected(neighbourId);
             leader.terminations.onNeighbourConnected(neighbourId);
         });
@@ -276,7 +298,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void reserve(
             String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkRequest(customer, requestId);
             leader.customers.reserve(customer, requestId, request, call);
         });
@@ -284,7 +306,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkReservation(customer, requestId);
             leader.customers.getReservation(customer, requestId, call);
         });
@@ -292,7 +314,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkReservation(customer, requestId);
             leader.customers.release(customer, requestId, call);
         });
@@ -300,7 +322,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             leader.customers.quote(customer, request, call);
         });
@@ -308,7 +330,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkRecovered();
             leader.customers.quoteRelease(customer, requestId, call);
         });
@@ -321,7 +343,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
             Consumer<Reply<GroupStatus>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             requests.keySet().forEach(requestId -> leader.guard.checkRequest(customer, requestId));
             if (!revisions.isEmpty()) {
                 leader.guard.checkAdmitting();
@@ -368,7 +390,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkRecovered();
             leader.groups.getGroup(customer, groupId, call);
         });
@@ -376,7 +398,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void awaitReservationListing(String customer, Consumer<Reply<Long>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkRecovered();
             leader.customers.awaitReservationListing(customer, call);
         });
@@ -384,32 +406,37 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+        handleCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
     }
 
     @Override
     public void listEvents(String feed, long afterSeq, long waitMs, Consumer<Reply<List<Event>>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> leader.feeds.listEvents(feed, afterSeq, waitMs, call));
+        handleGatedCall(callback, (leader, call) -> {
+            if (!feed.isEmpty()) {
+                leader.guard.checkConfigCurrent();
+            }
+            leader.feeds.listEvents(feed, afterSeq, waitMs, call);
+        });
     }
 
     @Override
     public void putOutage(String actor, Outage outage, Consumer<Reply<Outage>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> leader.outages.putOutage(actor, outage, call));
+        handleGatedCall(callback, (leader, call) -> leader.outages.putOutage(actor, outage, call));
     }
 
     @Override
     public void getOutage(String id, Consumer<Reply<Outage>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> leader.outages.getOutage(id, call));
+        handleGatedCall(callback, (leader, call) -> leader.outages.getOutage(id, call));
     }
 
     @Override
     public void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> leader.outages.withdrawOutage(actor, id, call));
+        handleGatedCall(callback, (leader, call) -> leader.outages.withdrawOutage(actor, id, call));
     }
 
     @Override
     public void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkCollected();
             leader.terminations.terminate(actor, reservationId, reason, call);
         });
@@ -417,7 +444,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             Identifiers.checkName("neighbour", neighbourId);
             if (connectedNeighbours.contains(neighbourId)) {
@@ -432,14 +459,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void getRecovery(Consumer<Reply<RecoveryReport>> callback) {
-        handleWitnessedCall(
+        handleCall(
                 callback,
                 (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport())));
     }
 
     @Override
     public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleCall(callback, (leader, call) -> {
             leader.guard.resumeAdmission(actor, force);
             call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport()));
         });
@@ -464,23 +491,27 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     /** A feed is not whole while a recovery may still return some of its reservations. */
     private <T> void handleFeedCall(Consumer<Reply<T>> callback, BiConsumer<FeedHandler, PendingCall<T>> handler) {
-        handleWitnessedCall(callback, (leader, call) -> {
+        handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             handler.accept(leader.feedHandler, call);
         });
     }
 
-    /** As {@link #handleCall}, once the neighbours have had their chance to show a new leader that its state was rolled back. */
-    private <T> void handleWitnessedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {
+    /** As {@link #handleCall}, once the {@link StartupGate} is open. A call that times out before is dropped. */
+    private <T> void handleGatedCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {
         Leadership current = leadership;
-        if (current == null || !current.guard.isWaitingForWitnesses()) {
+        if (current == null || !current.guard.getGate().isClosed()) {
             handleCall(callback, handler);
-        } else {
-            handleCall(
-                    callback,
-                    (leader, call) ->
-                            leader.guard.runAfterWitnesses(() -> call.runHandler(() -> handler.accept(leader, call))));
+            return;
         }
+        StartupGate gate = current.guard.getGate();
+        Object key = new Object();
+        this.<T>handleCall(
+                reply -> callback.accept(
+                        gate.cancelTask(key) && leadership == current
+                                ? new Reply.Failure<>(Reply.Kind.UNAVAILABLE, "", current.guard.describeSuspension())
+                                : reply),
+                (leader, call) -> gate.delayTask(key, () -> call.runHandler(() -> handler.accept(leader, call))));
     }
 
     private <T> void handleCall(Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {

@@ -79,7 +79,7 @@ public final class OutageHandler {
             return;
         }
         Outage outage = request.toBuilder()
-                .setSerial(state.getHeader().getConfigChangeCount() + 1)
+                .setSerial(configChanges.createOutageSerial())
                 .build();
         configChanges.append(
                 actor, ConfigChange.newBuilder().setPutOutage(outage).build());

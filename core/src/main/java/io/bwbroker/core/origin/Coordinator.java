@@ -34,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the operations of the reservations that originate in this domain, and routes signals to them. */
@@ -336,9 +337,9 @@ public final class Coordinator implements OriginListener {
         return true;
     }
 
-    /** Resumes what earlier leaders left open and what a recovery has added. Undecided requests wait unless {@code admitting}. */
-    public void resumeOpenReservations(boolean admitting) {
-        resumer.resumeAll(admitting);
+    /** Resumes what earlier leaders left open and what a recovery has added. Undecided requests wait unless {@code admitting}, and while {@code mayBeRecovered}. */
+    public void resumeOpenReservations(boolean admitting, Predicate<Reservation> mayBeRecovered) {
+        resumer.resumeAll(admitting, mayBeRecovered);
         resumeListeners.forEach(Runnable::run);
     }
 

@@ -198,7 +198,11 @@ public final class CustomerHandler {
         // A client that times out may have queued the same request many times.
         call.releasePermit();
         Reservation reservation = getExisting(key);
-        coordinator.getResumer().resumeDecided(reservation);
+        Operation uncertain = coordinator.findUncertainOperation(reservation);
+        if (uncertain instanceof Release) {
+            uncertain.addListener(call, _ -> awaitOutcome(key, call));
+            return;
+        }
         log.getOpenEntry().runWhenDurable(() -> {
             Operation member = coordinator.findMember(key);
             if (member != null) {

@@ -29,7 +29,7 @@ public final class DisruptionRecorder {
     private final ClockGuard clockGuard;
     private final BrokerEnvironment environment;
     private final Coordinator coordinator;
-    private final BooleanSupplier operating;
+    private final BooleanSupplier complete;
     private final Rerouter rerouter;
 
     /** Nothing is rerouted while {@code operating} is false. */
@@ -41,14 +41,15 @@ public final class DisruptionRecorder {
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             Coordinator coordinator,
-            BooleanSupplier operating) {
+            BooleanSupplier operating,
+            BooleanSupplier complete) {
         this.state = state;
         this.log = log;
         this.reader = reader;
         this.clockGuard = clockGuard;
         this.environment = environment;
         this.coordinator = coordinator;
-        this.operating = operating;
+        this.complete = complete;
         this.rerouter = new Rerouter(reader, clockGuard, coordinator, operating);
     }
 
@@ -64,8 +65,8 @@ public final class DisruptionRecorder {
         reader.runWhenResident(key, () -> {
             Reservation reservation = log.findReservation(key);
             if (reservation == null) {
-                // A suspended origin may still recover the reservation.
-                if (operating.getAsBoolean()) {
+                // An incomplete origin may still recover the reservation.
+                if (complete.getAsBoolean()) {
                     answer.accept("");
                 }
             } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED

@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
@@ -78,7 +77,7 @@ final class GroupSetup {
                     GroupSetup.this.permit,
                     GroupSetup.this.deadline);
             this.slot = slot;
-            AttemptContext.Builder context = AttemptContext.newBuilder().setOriginReceipt(ByteString.EMPTY);
+            AttemptContext.Builder context = AttemptContext.newBuilder();
             this.attemptContext = (slot.sequential ? context.setSiblings(listSiblings()) : context).build();
         }
 
@@ -88,7 +87,8 @@ final class GroupSetup {
         }
 
         @Override
-        LocalAttempt addLenders(LocalAttempt local) {
+        LocalAttempt addLenders(LocalAttempt attempt) {
+            LocalAttempt local = firstHops.addToAttempt(attempt);
             if (!slot.sequential) {
                 return local;
             }
@@ -205,6 +205,7 @@ final class GroupSetup {
 
     private final GroupLenders lenders;
     private final Diversity diversity;
+    private final GroupFirstHops firstHops;
     /** Shared by the members, so the progress of one counts for all. */
     private final Deadline deadline;
 
@@ -235,6 +236,7 @@ final class GroupSetup {
         }
         List<Reservation> reservations =
                 slots.stream().map(slot -> slot.member.reservation).toList();
+        this.firstHops = new GroupFirstHops(coordinator, reservations);
         this.lenders = new GroupLenders(coordinator, reservations);
         this.diversity = new Diversity(coordinator.getFeeds(), reservations, releasedIds);
         for (Slot slot : slots) {

@@ -9,6 +9,7 @@ import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Segment;
@@ -59,7 +60,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
      * The record is empty if the request ID has got another outcome since, which stands.
      */
     public LogRecord.Builder createRecord(
-            LocalAttempt local, CommitReceipt receipt, Segment segment, String replacementId) {
+            LocalAttempt local, CommitReceipt receipt, Segment segment, ReleaseReceipt release) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
         if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
             reservation = Offers.addPrices(
@@ -80,7 +81,9 @@ public record ReservationRebuilder(Coordinator coordinator) {
             reservation = Release.addCredits(reservation, segment)
                     .setPhase(segment.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
                     .setReleasedAtS(segment.getReleasedAtS())
-                    .setReplacedBy(replacementId.isEmpty() ? reservation.getReplacedBy() : replacementId)
+                    .setReplacedBy(
+                            release.getReplacedBy().isEmpty() ? reservation.getReplacedBy() : release.getReplacedBy())
+                    .setNeverConfirmed(reservation.getNeverConfirmed() || release.getAbandoned())
                     .build();
         }
         return coordinator.getFeeds().createRecord(reservation);
@@ -100,7 +103,9 @@ public record ReservationRebuilder(Coordinator coordinator) {
                             old,
                             CommitReceipt.getDefaultInstance(),
                             segment,
-                            local.attempt().getRequestId()));
+                            ReleaseReceipt.newBuilder()
+                                    .setReplacedBy(local.attempt().getRequestId())
+                                    .build()));
         }
     }
 

@@ -11,13 +11,16 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Continues the transactions and releases that the replicated state shows as unfinished, after a failover or a recovery. */
 final class Resumer {
@@ -40,7 +43,7 @@ final class Resumer {
     }
 
     /** Undecided requests wait unless {@code admitting}. */
-    void resumeAll(boolean admitting) {
+    void resumeAll(boolean admitting, Predicate<Reservation> mayBeRecovered) {
         Map<ByteString, LocalAttempt> attemptsByKey = new HashMap<>();
         for (LocalAttempt local : coordinator.getParticipant().listOwnAttempts()) {
             attemptsByKey.put(
@@ -51,8 +54,19 @@ final class Resumer {
         for (Reservation reservation : List.copyOf(coordinator.getState().getOpenReservations())) {
             if (reservation.getPhase() != Reservation.Phase.UNDECIDED) {
                 resumeDecided(reservation);
-            } else if (admitting && coordinator.findMember(Reservations.createKey(reservation)) == null) {
-                resumeUndecided(reservation, attemptsByKey);
+            } else if (coordinator.findMember(Reservations.createKey(reservation)) == null
+                    && !mayBeRecovered.test(reservation)) {
+                if (!attemptsByKey.containsKey(Reservations.createKey(reservation))
+                        && mayHaveBeenRefused(reservation)) {
+                    Transaction transaction = createTransaction(reservation);
+                    transaction.refuseByOrigin(
+                            transaction.getMembers().getFirst(),
+                            Refusal.Reason.UNREACHABLE,
+                            "",
+                            "the origin has lost data, and no neighbour has committed the request");
+                } else if (admitting) {
+                    resumeUndecided(reservation, attemptsByKey);
+                }
             }
         }
         sweep.start();
@@ -66,6 +80,21 @@ final class Resumer {
                 && coordinator.findMember(Reservations.createKey(reservation)) == null) {
             createTransaction(reservation).inheritDecision();
         }
+    }
+
+    /** Returns whether a state that this domain has lost may have told the client of {@code undecided} that it is refused. */
+    private boolean mayHaveBeenRefused(Reservation undecided) {
+        Group group = findGroup(undecided);
+        return undecided.getArrivalMs()
+                        <= coordinator.getState().getHeaderView().getIncarnation()
+                && !undecided.getRequest().getReroute()
+                && (group == null || group.getDecidedSequencesCount() == 0);
+    }
+
+    private @Nullable Group findGroup(Reservation reservation) {
+        return reservation.getGroupId().isEmpty()
+                ? null
+                : log.findGroup(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
     }
 
     private void resumeUndecided(Reservation reservation, Map<ByteString, LocalAttempt> attemptsByKey) {
@@ -84,9 +113,7 @@ final class Resumer {
 
     /** A recovery may have returned some members of a group and not others, so only those in the same phase take part. */
     private Transaction createTransaction(Reservation reservation) {
-        Group group = reservation.getGroupId().isEmpty()
-                ? null
-                : log.findGroup(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
+        Group group = findGroup(reservation);
         if (group == null || !group.getRequestIdsList().contains(reservation.getRequestId())) {
             return new Transaction(coordinator, null, List.of(reservation));
         }

@@ -1,29 +1,35 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.BlockedLink;
+import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ScanPage;
+import io.bwbroker.proto.ScanProgress;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Scans the neighbours that the replicated {@code RecoveryState} does not list as recovered, and ends the suspension. */
 final class DomainRecovery {
-    private static final int MAX_REPORTED_CONFLICTS = 100;
-    /** Long enough for several inquiries of a neighbour, whose traces bring it the commits that only a later domain has. */
-    private static final long SIBLING_SEARCH_MS = 3000;
+    /** One page is adopted while the previous one replicates, however many neighbours send. */
+    private static final int MAX_REPLICATING_PAGE_COUNT = 2;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -32,39 +38,51 @@ final class DomainRecovery {
     private final BorderChannel channel;
     private final BorderRecords records;
     private final RecordAdopter adopter;
+    private final DeferredRecords deferred;
     private final Runnable progressListener;
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<String, NeighbourScan> scansByNeighbour = new TreeMap<>();
-    /** When the last page of a neighbour's first scan arrived. */
-    private long lastFirstScanMs;
+    private final SequencedMap<String, ScanPage> receivedPages = new LinkedHashMap<>();
+    private int replicatingPageCount;
 
     /** {@code progressListener} runs whenever records may have been adopted, or the state may have changed. */
     DomainRecovery(
             DomainState state,
-            LeaderLog log,
-            Scheduler scheduler,
-            BrokerEnvironment environment,
+            StoreReader reader,
             BorderChannel channel,
             BorderRecords records,
             RecordAdopter adopter,
             Runnable progressListener) {
         this.state = state;
-        this.log = log;
-        this.scheduler = scheduler;
-        this.environment = environment;
+        this.log = reader.log();
+        this.scheduler = reader.scheduler();
+        this.environment = channel.environment();
         this.channel = channel;
         this.records = records;
         this.adopter = adopter;
         this.progressListener = progressListener;
-        this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
-        if (getState() != null) {
+        deferred = new DeferredRecords(
+                state, reader, records, record -> adopter.adoptRecord(record, listUnscannedNeighbours()));
+        progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
+        getState()
+                .getScansList()
+                .forEach(progress -> scansByNeighbour.put(progress.getNeighbour(), createScan(progress)));
+        if (isActive()) {
             progressCheck.ensureScheduled();
         }
     }
 
+    boolean isActive() {
+        return state.getHeaderView().hasRecovery();
+    }
+
     boolean isSuspended() {
-        RecoveryState recoveryState = getState();
-        return recoveryState != null && recoveryState.getSuspended();
+        return getState().getSuspended();
+    }
+
+    /** Returns whether the domain may accept tokens that it had revoked. */
+    boolean hasLostConfig() {
+        return isSuspended() && getState().getLostConfigVersion() > 0;
     }
 
     /** Returns whether the domain is suspended and has not recovered from every neighbour. */
@@ -74,16 +92,23 @@ final class DomainRecovery {
 
     /** As {@link #isRecovering}, but false if only conflicts remain. A customer's release may be what resolves one. */
     boolean isCollecting() {
-        return isSuspended()
-                && !listPendingNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::hasSentAll);
+        return isSuspended() && !hasCollectedAll();
+    }
+
+    /** Returns whether every record of every neighbour is adopted, or is a conflict. */
+    boolean hasCollectedAll() {
+        return areScansComplete() && deferred.isSettled();
+    }
+
+    boolean isDeferred(String customer, String requestId) {
+        return deferred.containsRequest(customer, requestId);
     }
 
     /** Returns whether {@code neighbourId} may have records that this domain lacks. */
     boolean isPending(String neighbourId) {
-        RecoveryState recoveryState = getState();
-        return recoveryState != null
+        return isActive()
                 && !neighbourId.isEmpty()
-                && !recoveryState.getRecoveredNeighboursList().contains(neighbourId);
+                && !getState().getRecoveredNeighboursList().contains(neighbourId);
     }
 
     boolean awaitsFirstScan(String neighbourId) {
@@ -91,17 +116,13 @@ final class DomainRecovery {
         return isPending(neighbourId) && (scan == null || !scan.hasScanned());
     }
 
-    /** Returns the neighbours whose first scan a suspended domain waits for. */
-    Set<String> listUnscannedNeighbours() {
-        return isSuspended()
-                ? getNeighbours().stream().filter(this::awaitsFirstScan).collect(Collectors.toSet())
-                : Set.of();
+    boolean isHeard(String neighbourId) {
+        return getScan(neighbourId).isHeard();
     }
 
-    /** Returns whether a neighbour may yet return a committed member of a group whose other members are only held. */
-    boolean mayFindSibling() {
-        return !listUnscannedNeighbours().isEmpty()
-                || (isSuspended() && scheduler.getMonotonicMs() - lastFirstScanMs < SIBLING_SEARCH_MS);
+    /** Returns a view of the neighbours whose first scan a suspended domain waits for. */
+    Set<String> listUnscannedNeighbours() {
+        return isSuspended() ? Sets.filter(getNeighbours(), this::awaitsFirstScan) : Set.of();
     }
 
     /** Two neighbours that recover from each other each add 1 to the other's depth, until no path could be longer. */
@@ -109,7 +130,8 @@ final class DomainRecovery {
         int depth = NeighbourScan.FULL_DEPTH;
         if (isSuspended()) {
             for (String neighbourId : listPendingNeighbours()) {
-                depth = Math.min(depth, getScan(neighbourId).getDepth() + 1);
+                depth = Math.min(
+                        depth, 1 + (deferred.isSettled() ? getScan(neighbourId).getDepth() : 0));
             }
         }
         return depth;
@@ -119,126 +141,199 @@ final class DomainRecovery {
         return state.getConfig().getTopology().getNeighbours(state.getDomainId());
     }
 
-    void suspendAdmission() {
-        RecoveryState recoveryState = getState();
-        appendState(RecoveryState.newBuilder()
+    /** Logs the start of a recovery from every neighbour. It is for the next instance to run it. */
+    void suspendAdmission(long lostConfigVersion) {
+        RecoveryState previous = getState();
+        appendState(previous.toBuilder()
+                .clearRecoveredNeighbours()
+                .clearScans()
+                .clearIncarnation()
                 .setSuspended(true)
-                .setAwaitsOperator(recoveryState != null && recoveryState.getAwaitsOperator()));
+                .setAwaitsOperator(previous.getAwaitsOperator() || lostConfigVersion > 0)
+                .setLostConfigVersion(
+                        Math.max(lostConfigVersion, previous.getSuspended() ? previous.getLostConfigVersion() : 0)));
+    }
+
+    /** Marks the positions of all earlier epochs as covered by a recovery that has just begun. */
+    void assignIncarnation() {
+        if (isSuspended() && getState().getIncarnation() == 0) {
+            appendState(getState().toBuilder().setIncarnation(state.getHeader().getEpoch()));
+        }
+    }
+
+    /** Makes the suspended domain wait for its operator. */
+    void recordLostConfig(long lostConfigVersion) {
+        appendState(getState().toBuilder().setAwaitsOperator(true).setLostConfigVersion(lostConfigVersion));
     }
 
     /** Recovers from {@code neighbourId} without a suspension. */
     void rescanNeighbour(String neighbourId) {
         if (!isPending(neighbourId)) {
-            RecoveryState recoveryState = getState();
             List<String> others = getNeighbours().stream()
                     .filter(other -> !other.equals(neighbourId) && !isPending(other))
                     .toList();
-            appendState((recoveryState == null ? RecoveryState.newBuilder() : recoveryState.toBuilder())
-                    .clearRecoveredNeighbours()
-                    .addAllRecoveredNeighbours(others));
+            appendState(getState().toBuilder().clearRecoveredNeighbours().addAllRecoveredNeighbours(others));
         }
     }
 
     /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
     void resumeAdmission(String actor, boolean force) {
-        RecoveryState recoveryState = getState();
-        if (recoveryState == null || !recoveryState.getSuspended()) {
-            return;
-        }
         List<String> pending = listPendingNeighbours();
-        if (!pending.isEmpty() && !force) {
+        if (force) {
+            pending.forEach(neighbourId -> discardUnverifiedRecords(neighbourId, actor));
+        } else if (isRecovering()) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
                     "force",
                     "the domain has not recovered from " + pending + ", so it may sell their capacity twice");
         }
-        appendState(recoveryState.toBuilder().clearSuspended().clearAwaitsOperator());
-        environment.logEvent(
-                "admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
-        finishIfComplete();
-        progressListener.run();
+        saveProgress();
+        if (isSuspended()) {
+            appendState(getState().toBuilder().clearSuspended().clearAwaitsOperator());
+            environment.logEvent(
+                    "admission_resumed", "", "by " + actor + (pending.isEmpty() ? "" : ", without " + pending));
+        }
+        checkProgress();
     }
 
     RecoveryReport createReport() {
+        // Until the scans end, a later record may be the release that makes room.
+        List<Conflict> conflicts = isCollecting() ? List.of() : deferred.listConflicts(areScansComplete());
         Map<String, NeighbourState> neighbours = new TreeMap<>();
-        for (String neighbourId : getNeighbours()) {
-            neighbours.put(
-                    neighbourId, isPending(neighbourId) ? getScan(neighbourId).getState() : NeighbourState.RECOVERED);
-        }
-        RecoveryReport.State recoveryState = isRecovering()
-                ? RecoveryReport.State.RECOVERING
-                : isSuspended() ? RecoveryReport.State.AWAITING_RESUME : RecoveryReport.State.SERVING;
+        getNeighbours()
+                .forEach(id -> neighbours.put(id, isPending(id) ? getScan(id).getState() : NeighbourState.RECOVERED));
+        conflicts.forEach(
+                conflict -> neighbours.replace(conflict.neighbour(), NeighbourState.APPLYING, NeighbourState.CONFLICT));
         return new RecoveryReport(
-                recoveryState,
+                RecoveryReport.getState(state.getHeader(), getNeighbours()),
                 state.getHeader().getRecoveredCount(),
                 state.getHeader().getSuspendedUntilMs(),
+                state.getHeader().getIncarnation(),
+                hasLostConfig(),
                 neighbours,
-                scansByNeighbour.values().stream()
-                        .flatMap(NeighbourScan::streamConflicts)
-                        .limit(MAX_REPORTED_CONFLICTS)
+                Stream.concat(
+                                scansByNeighbour.values().stream().flatMap(NeighbourScan::streamProblems),
+                                conflicts.stream())
+                        .limit(DeferredRecords.MAX_REPORTED_COUNT)
+                        .toList(),
+                getState().getBlockedLinksList().stream()
+                        .map(BlockedLink::getLink)
                         .toList());
     }
 
-    /** Returns whether {@code page} was expected. */
-    boolean onPage(String neighbourId, ScanPage page) {
-        if (awaitsFirstScan(neighbourId)) {
-            lastFirstScanMs = scheduler.getMonotonicMs();
-        }
+    void onPage(String neighbourId, ScanPage page) {
         NeighbourScan scan = scansByNeighbour.get(neighbourId);
-        boolean expected = scan != null && scan.onPage(page);
-        if (expected && page.getLast()) {
-            // Customers' releases may pass from now on, and must not overtake a replacement that only awaits its turn.
-            scansByNeighbour.values().forEach(NeighbourScan::retryDeferredRecords);
+        if (scan != null && scan.acceptPage(page)) {
+            receivedPages.put(neighbourId, page);
+            applyNextPage();
         }
-        return expected;
+    }
+
+    private void applyNextPage() {
+        if (receivedPages.isEmpty() || replicatingPageCount == MAX_REPLICATING_PAGE_COUNT) {
+            return;
+        }
+        Map.Entry<String, ScanPage> received = receivedPages.pollFirstEntry();
+        getScan(received.getKey()).applyPage(received.getValue());
+        if (received.getValue().getPageIndex() > 0) {
+            deferred.markChanged();
+        }
+        saveProgress();
+        replicatingPageCount++;
+        log.runWhenAllDurable(() -> {
+            replicatingPageCount--;
+            scheduler.schedule(0, this::applyNextPage);
+        });
+    }
+
+    /** Returns false if this domain may lack {@code record}, and cannot verify it. */
+    private boolean adoptRecord(String neighbourId, BorderRecord record) {
+        if (adopter.isKnown(record)) {
+            return true;
+        }
+        VerifiedRecord verified = records.verifyRecord(record, neighbourId);
+        if (verified != null) {
+            deferred.adoptOrDefer(neighbourId, record, verified);
+        }
+        return verified != null;
+    }
+
+    private void discardUnverifiedRecords(String neighbourId, String actor) {
+        long count = getScan(neighbourId).discardUnverifiedRecords();
+        if (count > 0) {
+            environment.logEvent(
+                    "records_discarded", "", count + " unverified records of " + neighbourId + ", by " + actor);
+        }
     }
 
     /** Keeps running while the domain awaits its operator, who may import a neighbour that the backup lacked. */
     private boolean checkProgress() {
-        for (String neighbourId : listPendingNeighbours()) {
-            NeighbourScan scan = getScan(neighbourId);
-            RecoveryState recoveryState = getState();
-            if (recoveryState != null && scan.getDepth() == NeighbourScan.FULL_DEPTH) {
-                scansByNeighbour.remove(neighbourId);
-                appendState(recoveryState.toBuilder().addRecoveredNeighbours(neighbourId));
-            } else {
-                scan.checkProgress();
+        if (!isActive()) {
+            return false;
+        }
+        listPendingNeighbours().forEach(neighbourId -> getScan(neighbourId).ensureRequested());
+        if (listPendingNeighbours().stream().noneMatch(id -> getScan(id).getState() == NeighbourState.SCANNING)) {
+            deferred.retryRecords();
+        }
+        saveProgress();
+        if (!getState().getAwaitsOperator()) {
+            if (listPendingNeighbours().isEmpty() && deferred.isEmpty()) {
+                appendChange(RecoveryChange.newBuilder());
+                scansByNeighbour.keySet().removeAll(getNeighbours());
+                environment.logEvent(
+                        "recovery_completed",
+                        "",
+                        "recovered_count=" + state.getHeader().getRecoveredCount());
+            } else if (isSuspended() && hasCollectedAll()) {
+                appendState(getState().toBuilder().clearSuspended());
+                environment.logEvent("admission_resumed", "", "except on the links of conflicts");
             }
         }
-        finishIfComplete();
         progressListener.run();
-        return getState() != null;
+        return isActive();
     }
 
-    private void finishIfComplete() {
-        RecoveryState recoveryState = getState();
-        if (recoveryState != null
-                && !recoveryState.getAwaitsOperator()
-                && listPendingNeighbours().isEmpty()) {
-            appendChange(RecoveryChange.newBuilder());
-            environment.logEvent(
-                    "recovery_completed",
-                    "",
-                    "recovered_count=" + state.getHeader().getRecoveredCount());
+    /** The record follows those of the pages that it covers, so a failover cannot keep it and lose them. */
+    private void saveProgress() {
+        RecoveryState.Builder updated = getState().toBuilder().clearScans();
+        for (String neighbourId : listPendingNeighbours()) {
+            NeighbourScan scan = getScan(neighbourId);
+            if (scan.isComplete() && !deferred.hasRecordsOf(neighbourId)) {
+                scansByNeighbour.remove(neighbourId);
+                updated.addRecoveredNeighbours(neighbourId);
+            } else {
+                updated.addScans(scan.getProgress());
+            }
+        }
+        deferred.writeSummary(updated);
+        if (!updated.build().equals(getState())) {
+            appendState(updated);
         }
     }
 
-    private List<String> listPendingNeighbours() {
+    private boolean areScansComplete() {
+        return listPendingNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::isComplete);
+    }
+
+    List<String> listPendingNeighbours() {
         return getNeighbours().stream().filter(this::isPending).toList();
     }
 
     private NeighbourScan getScan(String neighbourId) {
         return scansByNeighbour.computeIfAbsent(
                 neighbourId,
-                _ -> new NeighbourScan(log, scheduler, environment, channel, records, this::adoptRecord, neighbourId));
+                _ -> createScan(
+                        ScanProgress.newBuilder().setNeighbour(neighbourId).build()));
     }
 
-    private @Nullable String adoptRecord(VerifiedRecord record) {
-        return adopter.adoptRecord(record, listUnscannedNeighbours());
+    private NeighbourScan createScan(ScanProgress progress) {
+        return new NeighbourScan(
+                log, scheduler.getOutbox(), channel, record -> adoptRecord(progress.getNeighbour(), record), progress);
     }
 
-    private @Nullable RecoveryState getState() {
-        return state.findRecoveryState();
+    /** Returns the empty state unless a recovery is active. */
+    private RecoveryState getState() {
+        return state.getHeaderView().getRecovery();
     }
 
     private void appendState(RecoveryState.Builder recoveryState) {

@@ -1,219 +1,238 @@
 package io.bwbroker.core.recovery;
 
-import com.google.protobuf.ByteString;
-import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
 import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
 import io.bwbroker.proto.ScanPage;
+import io.bwbroker.proto.ScanProgress;
 import io.bwbroker.proto.ScanRequest;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes this domain's lost records from one neighbour. It polls the neighbour's status, and scans its records whenever
  * the status shows that the last scan may have missed some: a hold from before the recovery has ended since, or the
- * neighbour has recovered records of its own.
+ * neighbour has recovered records of its own. Its owner logs {@link #getProgress}, from which a new leader continues.
  */
 final class NeighbourScan {
     /** The depth of a domain that lacks nothing. No path is longer, so no record can come from further away. */
     static final int FULL_DEPTH = Limits.MAX_PATH_DOMAINS;
 
-    private static final long RESEND_INTERVAL_MS = 500;
-    private static final int MAX_DEFERRED_COUNT = 4096;
-    private static final int MAX_RETRY_COUNT = 256;
+    private static final int MAX_UNVERIFIED_ID_COUNT = 10;
 
-    private record DeferredRecord(VerifiedRecord record, String conflictReason) {}
+    private final class Request extends Outbox.Entry {
+        final ScanRequest message;
+
+        Request(ScanRequest message) {
+            this.message = message;
+        }
+
+        @Override
+        protected void send() {
+            channel.sendMessage(neighbourId, BorderMessage.newBuilder().setScanRequest(message));
+        }
+
+        @Override
+        protected String getNeighbourId() {
+            return neighbourId;
+        }
+    }
 
     private final LeaderLog log;
-    private final Scheduler scheduler;
-    private final BrokerEnvironment environment;
+    private final Outbox outbox;
     private final BorderChannel channel;
-    private final BorderRecords records;
-    private final Function<VerifiedRecord, @Nullable String> adopter;
+    private final Predicate<BorderRecord> adopter;
     private final String neighbourId;
-    private final SequencedMap<ByteString, DeferredRecord> deferredRecords = new LinkedHashMap<>();
+    private final ScanProgress.Builder progress;
 
-    private @Nullable ScanRequest openRequest;
-    private long lastSendMs;
-    private long lastAnswerMs;
-    /** The neighbour's holds from this seq on were placed after this domain had stopped voting. */
-    private long firstNewHoldSeq = Long.MAX_VALUE;
+    private @Nullable Request openRequest;
+    private boolean checksumDiffered;
 
-    private @Nullable BorderStatus status;
-    /** The status at the start of the last complete scan. */
-    private @Nullable BorderStatus scannedStatus;
-    /** Whether a record was neither adopted nor deferred, so that another scan must follow. */
-    private boolean overflowed;
-
-    private int depth;
-
-    /** {@code adopter} returns what prevents the adoption of a record for now, or null. */
+    /** {@code adopter} returns false for a record that it cannot verify. */
     NeighbourScan(
             LeaderLog log,
-            Scheduler scheduler,
-            BrokerEnvironment environment,
+            Outbox outbox,
             BorderChannel channel,
-            BorderRecords records,
-            Function<VerifiedRecord, @Nullable String> adopter,
-            String neighbourId) {
+            Predicate<BorderRecord> adopter,
+            ScanProgress progress) {
         this.log = log;
-        this.scheduler = scheduler;
-        this.environment = environment;
+        this.outbox = outbox;
         this.channel = channel;
-        this.records = records;
         this.adopter = adopter;
-        this.neighbourId = neighbourId;
+        this.neighbourId = progress.getNeighbour();
+        this.progress = progress.toBuilder();
     }
 
-    /** Returns up to how many hops from the neighbour this domain has every surviving record. */
+    ScanProgress getProgress() {
+        return progress.build();
+    }
+
+    /** Returns up to how many hops from the neighbour this domain has received every surviving record. */
     int getDepth() {
-        return deferredRecords.isEmpty() && !overflowed ? depth : 0;
+        return progress.getUnverifiedCount() == 0 ? progress.getDepth() : 0;
     }
 
-    /** Returns whether the neighbour has sent everything, although some of it may be deferred. */
-    boolean hasSentAll() {
-        return depth == FULL_DEPTH;
+    boolean isComplete() {
+        return getDepth() == FULL_DEPTH;
     }
 
     boolean hasScanned() {
-        return scannedStatus != null;
+        return progress.hasScannedStatus();
+    }
+
+    /** Returns whether the neighbour answers. */
+    boolean isHeard() {
+        return progress.hasStatus() && (openRequest == null || !openRequest.hasStalled());
     }
 
     NeighbourState getState() {
-        if (status == null
-                || (openRequest != null && scheduler.getMonotonicMs() - lastAnswerMs > 2 * RESEND_INTERVAL_MS)) {
+        if (!isHeard()) {
             return NeighbourState.UNHEARD;
-        } else if (scannedStatus == null || (openRequest != null && openRequest.getPageIndex() > 0)) {
+        } else if (checksumDiffered || progress.getUnverifiedCount() > 0) {
+            return NeighbourState.UNVERIFIED;
+        } else if (progress.hasNextRequest() || !hasScanned()) {
             return NeighbourState.SCANNING;
-        } else if (hasOldHolds(status)) {
+        } else if (hasOldHolds(progress.getStatus())) {
             return NeighbourState.AWAITING_HOLDS;
         }
-        return deferredRecords.isEmpty() ? NeighbourState.AWAITING_NEIGHBOUR : NeighbourState.CONFLICT;
+        return isComplete() ? NeighbourState.APPLYING : NeighbourState.AWAITING_NEIGHBOUR;
     }
 
-    Stream<Conflict> streamConflicts() {
-        return deferredRecords.values().stream()
-                .map(deferred ->
-                        new Conflict(deferred.record.local().getReservationId(), neighbourId, deferred.conflictReason));
+    Stream<Conflict> streamProblems() {
+        return checksumDiffered
+                ? Stream.of(new Conflict(
+                        "", neighbourId, "the records of " + neighbourId + " do not match their count and digest"))
+                : progress.getUnverifiedIdsList().stream()
+                        .map(id -> new Conflict(
+                                id,
+                                neighbourId,
+                                "it lacks this domain's signature (unverified_count=" + progress.getUnverifiedCount()
+                                        + ")"));
     }
 
-    void retryDeferredRecords() {
-        for (int count = Math.min(deferredRecords.size(), MAX_RETRY_COUNT); count > 0; count--) {
-            adoptRecord(deferredRecords.pollFirstEntry().getValue().record);
+    /** Gives up the records of a finished scan that could not be verified, and returns their number. */
+    long discardUnverifiedRecords() {
+        if (progress.hasNextRequest()) {
+            return 0;
+        }
+        long count = progress.getUnverifiedCount();
+        progress.clearUnverifiedCount().clearUnverifiedIds();
+        return count;
+    }
+
+    void ensureRequested() {
+        if (openRequest == null && progress.getDepth() < FULL_DEPTH) {
+            Request request = new Request(
+                    progress.hasNextRequest()
+                            ? progress.getNextRequest()
+                            : ScanRequest.newBuilder()
+                                    .setScanId(channel.environment().getRandom().nextLong())
+                                    .build());
+            openRequest = request;
+            // So the neighbour is at most two pages ahead of the durable progress.
+            log.runWhenAllDurable(() -> {
+                if (openRequest == request) {
+                    outbox.add(request);
+                }
+            });
         }
     }
 
-    void checkProgress() {
-        retryDeferredRecords();
-        if (openRequest == null) {
-            requestStatus();
-        } else if (scheduler.getMonotonicMs() - lastSendMs >= RESEND_INTERVAL_MS) {
-            sendRequest(openRequest);
-        }
-    }
-
-    /** Returns whether {@code page} was expected. */
-    boolean onPage(ScanPage page) {
-        ScanRequest request = openRequest;
-        if (request == null
-                || page.getScanId() != request.getScanId()
-                || page.getPageIndex() != request.getPageIndex()) {
+    /** Returns whether {@code page} answers the open request, which is then no longer repeated. */
+    boolean acceptPage(ScanPage page) {
+        if (openRequest == null
+                || page.getScanId() != openRequest.message.getScanId()
+                || page.getPageIndex() != openRequest.message.getPageIndex()) {
             return false;
         }
-        openRequest = null;
-        lastAnswerMs = scheduler.getMonotonicMs();
-        if (page.getExpired() || page.getRecordsCount() > ScanResponder.MAX_PAGE_RECORD_COUNT) {
-            scannedStatus = null;
-        } else if (page.getPageIndex() == 0) {
-            onStatus(page.getStatus(), request);
-        } else {
-            for (BorderRecord record : page.getRecordsList()) {
-                VerifiedRecord verified = records.verifyRecord(record, neighbourId);
-                if (verified != null) {
-                    adoptRecord(verified);
-                }
-            }
-            if (page.getLast()) {
-                scannedStatus = status;
-                updateDepth(Objects.requireNonNull(status));
-            } else {
-                requestNextPage(request);
-            }
-        }
+        openRequest.complete();
         return true;
     }
 
-    private void onStatus(BorderStatus newStatus, ScanRequest request) {
-        status = newStatus;
-        if (firstNewHoldSeq == Long.MAX_VALUE) {
-            firstNewHoldSeq = newStatus.getNextHoldSeq();
+    /** {@link #acceptPage} has accepted {@code page}. */
+    void applyPage(ScanPage page) {
+        openRequest = null;
+        if (page.getExpired() || page.getRecordsCount() > ScanResponder.MAX_PAGE_RECORD_COUNT) {
+            progress.clearNextRequest();
+        } else if (page.getPageIndex() == 0) {
+            applyStatus(page);
+        } else {
+            applyRecords(page);
         }
-        if (scannedStatus == null
-                || scannedStatus.getRecoveredCount() != newStatus.getRecoveredCount()
-                || (hasOldHolds(scannedStatus) && !hasOldHolds(newStatus))
-                || (overflowed && deferredRecords.size() < MAX_DEFERRED_COUNT)) {
-            overflowed = false;
-            depth = 0;
-            requestNextPage(request);
-        } else if (updateDepth(newStatus)) {
-            requestStatus();
+    }
+
+    private void applyStatus(ScanPage page) {
+        BorderStatus status = page.getStatus();
+        if (!progress.hasStatus()) {
+            progress.setFirstNewHoldSeq(status.getNextHoldSeq());
+        }
+        progress.setStatus(status);
+        BorderStatus scanned = progress.getScannedStatus();
+        if (!hasScanned()
+                || scanned.getRecoveredCount() != status.getRecoveredCount()
+                || (hasOldHolds(scanned) && !hasOldHolds(status))) {
+            progress.clearDepth().clearChecksum().clearUnverifiedCount().clearUnverifiedIds();
+            requestPageAfter(page);
+        } else if (updateDepth()) {
+            ensureRequested();
+        }
+    }
+
+    private void applyRecords(ScanPage page) {
+        progress.setChecksum(ScanResponder.extendChecksum(progress.getChecksum(), page.getRecordsList()));
+        // A neighbour that runs afa51d9 sends no checksum.
+        if (page.hasChecksum() && !page.getChecksum().equals(progress.getChecksum())) {
+            checksumDiffered = true;
+            progress.clearNextRequest();
+            return;
+        }
+        if (!page.getLast()) {
+            requestPageAfter(page);
+        }
+        for (BorderRecord record : page.getRecordsList()) {
+            if (!adopter.test(record)) {
+                addUnverifiedRecord(record);
+            }
+        }
+        if (page.getLast()) {
+            checksumDiffered = false;
+            progress.clearNextRequest().setScannedStatus(progress.getStatus());
+            updateDepth();
+        }
+    }
+
+    private void addUnverifiedRecord(BorderRecord record) {
+        progress.setUnverifiedCount(progress.getUnverifiedCount() + 1);
+        if (progress.getUnverifiedIdsCount() < MAX_UNVERIFIED_ID_COUNT) {
+            LocalAttempt local = LocalAttempt.parse(record.getAttempt(), neighbourId);
+            String reservationId = local == null ? "" : local.getReservationId();
+            progress.addUnverifiedIds(reservationId);
+            channel.environment().logEvent("record_unverified", reservationId, "returned by " + neighbourId);
         }
     }
 
     /** Returns whether the depth has grown. */
-    private boolean updateDepth(BorderStatus newStatus) {
-        int previousDepth = depth;
-        depth = hasOldHolds(newStatus) ? 0 : Math.clamp(newStatus.getDepth(), 0, FULL_DEPTH);
-        return depth > previousDepth;
+    private boolean updateDepth() {
+        int previousDepth = progress.getDepth();
+        BorderStatus status = progress.getStatus();
+        progress.setDepth(hasOldHolds(status) ? 0 : Math.clamp(status.getDepth(), 0, FULL_DEPTH));
+        return progress.getDepth() > previousDepth;
     }
 
-    private boolean hasOldHolds(BorderStatus borderStatus) {
-        return borderStatus.getOldestHoldSeq() < Math.min(firstNewHoldSeq, borderStatus.getNextHoldSeq());
+    private boolean hasOldHolds(BorderStatus status) {
+        return status.getOldestHoldSeq() < Math.min(progress.getFirstNewHoldSeq(), status.getNextHoldSeq());
     }
 
-    private void adoptRecord(VerifiedRecord record) {
-        String conflictReason = adopter.apply(record);
-        if (conflictReason == null) {
-            deferredRecords.remove(record.local().key());
-        } else if (deferredRecords.size() < MAX_DEFERRED_COUNT) {
-            deferredRecords.put(record.local().key(), new DeferredRecord(record, conflictReason));
-        } else {
-            overflowed = true;
-        }
-    }
-
-    private void requestStatus() {
-        sendRequest(ScanRequest.newBuilder()
-                .setScanId(environment.getRandom().nextLong())
-                .build());
-    }
-
-    /** Waiting for the adopted records bounds the log that awaits replication. */
-    private void requestNextPage(ScanRequest previous) {
-        ScanRequest next =
-                previous.toBuilder().setPageIndex(previous.getPageIndex() + 1).build();
-        openRequest = next;
-        lastSendMs = scheduler.getMonotonicMs();
-        log.runWhenAllDurable(() -> {
-            if (next.equals(openRequest)) {
-                sendRequest(next);
-            }
-        });
-    }
-
-    private void sendRequest(ScanRequest request) {
-        openRequest = request;
-        lastSendMs = scheduler.getMonotonicMs();
-        channel.sendMessage(neighbourId, BorderMessage.newBuilder().setScanRequest(request));
+    private void requestPageAfter(ScanPage page) {
+        progress.setNextRequest(
+                ScanRequest.newBuilder().setScanId(page.getScanId()).setPageIndex(page.getPageIndex() + 1));
+        ensureRequested();
     }
 }

@@ -14,6 +14,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
@@ -57,13 +58,22 @@ record RecordAdopter(
         return neighbourId.equals(local.getUpstreamDomain()) && record.isCredited() && !credited;
     }
 
+    /** Returns whether this domain has everything that {@code record} could prove, so that it needs no verification. */
+    boolean isKnown(BorderRecord record) {
+        Segment segment = LocalAttempt.parse(record.getAttempt(), state.getDomainId()) == null
+                ? null
+                : log.findSegment(record.getAttempt());
+        return segment != null
+                && (record.getReleaseReceiptsCount() == 0 || (segment.hasReleasedAtS() && !segment.getCreditPending()));
+    }
+
     /**
      * Returns what prevents the adoption for now, or null if nothing remains to be done.
      *
      * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
      */
     @Nullable
-    String adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours) {
+    Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours) {
         LocalAttempt local = record.local();
         Segment existing = log.findSegment(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
@@ -73,16 +83,20 @@ record RecordAdopter(
             groups.recordMember(record);
         }
         if (existing == null && replacements.awaitReplacedSegment(record)) {
-            return "the reservation that it replaces is not recovered";
+            return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);
         }
         if (existing == null && replacements.mayLackRelease(record.getAttemptContext(), unscannedNeighbours)) {
-            return "the release of the reservation that it replaces may not be recovered";
+            return new Obstacle(
+                    "the release of the reservation that it replaces may not be recovered", /* isConflict= */ false);
         }
         String conflict = local.isOrigin()
                 ? reservations.findConflict(local, record.receipt(), !unscannedNeighbours.isEmpty())
                 : null;
+        if (conflict != null) {
+            return new Obstacle(conflict, /* isConflict= */ false);
+        }
         AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
-        if (conflict == null && existing == null) {
+        if (existing == null) {
             conflict = addCommit(adoption, record);
             // Later reservations may have taken the room of one that was replaced.
             VerifiedRecord released = conflict != null && adoption.hasHold()
@@ -96,7 +110,7 @@ record RecordAdopter(
             }
         }
         if (conflict != null) {
-            return conflict;
+            return new Obstacle(conflict, /* isConflict= */ true);
         }
         Segment segment = existing != null
                 ? existing
@@ -115,8 +129,7 @@ record RecordAdopter(
             segment = release.getSegment();
         }
         LogRecord.Builder logRecord = local.isOrigin()
-                ? reservations.createRecord(
-                        local, record.receipt(), segment, record.ownRelease().getReplacedBy())
+                ? reservations.createRecord(local, record.receipt(), segment, record.ownRelease())
                 : LogRecord.newBuilder();
         participant.forgetAttempt(local);
         appendLostTermination(record);
@@ -163,7 +176,9 @@ record RecordAdopter(
                                     local, allocation.build(), record.receipt().getOffer()),
                     record);
         }
-        participant.freeReplacedAllocations(hold);
+        if (!record.ownRelease().getAbandoned()) {
+            participant.freeReplacedAllocations(hold);
+        }
         adoption.setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
                         .setHoldSeq(hold.getDecision().getSeq())

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * allocation itself, and so may have no receipt for this domain's release.
  */
 final class RecoveredReplacements {
+    /** The others get their turn in a later pass over the deferred records. */
+    private static final int MAX_WAITING_COUNT = 4096;
+
     private final DomainState state;
     private final LeaderLog log;
     private final OfferSigner signer;
@@ -47,7 +50,9 @@ final class RecoveredReplacements {
             waitingRecords.remove(attempt);
             return false;
         }
-        waitingRecords.put(attempt, record);
+        if (waitingRecords.size() < MAX_WAITING_COUNT) {
+            waitingRecords.put(attempt, record);
+        }
         return true;
     }
 
@@ -68,7 +73,7 @@ final class RecoveredReplacements {
     /** Returns {@code hold} with what it replaces, if {@code record} proves that. */
     Hold addReplacement(Hold.Builder hold, VerifiedRecord record) {
         Replacement.Builder replacement = findReplacement(record, log::findSegment);
-        if (replacement != null) {
+        if (replacement != null && !record.ownRelease().getAbandoned()) {
             hold.setReplacement(replacement).setContext(record.getAttemptContext());
         }
         return hold.build();

@@ -24,6 +24,7 @@ import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogCounters;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.RecoveryState;
@@ -31,14 +32,17 @@ import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.StateHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a leader from acting on a state that has lost durable records. It exchanges evidence with the neighbours,
- * suspends the domain when one returns its own signature on an attempt that it does not know, and decides which calls and
+ * suspends the domain when one returns its own signature on a log position or an attempt that it does not know, and decides which calls and
  * signals may pass meanwhile. See docs/recovery.md.
  */
 public final class RollbackGuard implements SignalFilter {
@@ -61,7 +65,9 @@ public final class RollbackGuard implements SignalFilter {
     private final RecoveredReplacements replacements;
     private final RecoveredGroups groups;
     private final RecordAdopter adopter;
-    private final WitnessWait witnessWait;
+    private final StartupGate gate;
+    private final PositionExchange positions;
+    private final RecoveryGossip gossip;
     private final DomainRecovery recovery;
     private final ScanResponder scanResponder;
     private final CommitTracer tracer;
@@ -71,7 +77,11 @@ public final class RollbackGuard implements SignalFilter {
     /** From then on every open reservation has its operation, which customers' calls rely on. */
     private boolean operationsStarted;
 
-    /** {@code rollbackListener} must replace all handlers of this leadership, this one included. */
+    /**
+     * @param heardNeighbours those whose evidence has arrived during this leadership; the guard adds to it
+     * @param recoveredOriginListener receives each origin that may have lost notices of outages
+     * @param rollbackListener must replace all handlers of this leadership, this one included
+     */
     public RollbackGuard(
             DomainState state,
             LeaderLog log,
@@ -80,6 +90,8 @@ public final class RollbackGuard implements SignalFilter {
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             BrokerOptions options,
+            Set<String> heardNeighbours,
+            Consumer<String> recoveredOriginListener,
             Runnable rollbackListener) {
         this.state = state;
         this.log = log;
@@ -96,17 +108,12 @@ public final class RollbackGuard implements SignalFilter {
         groups = new RecoveredGroups(log, environment, records, reservations);
         adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
-        witnessWait = new WitnessWait(scheduler, environment);
-        recovery = new DomainRecovery(
-                state, log, scheduler, environment, channel, records, adopter, this::onRecoveryProgress);
-        scanResponder = new ScanResponder(
-                state,
-                log,
-                reader,
-                scheduler,
-                channel,
-                records,
-                () -> witnessWait.isWaiting() ? 0 : recovery.getDepth());
+        gate = new StartupGate(log, scheduler);
+        positions = new PositionExchange(state, log, scheduler, channel, heardNeighbours);
+        gossip = new RecoveryGossip(state, scheduler, channel, recoveredOriginListener);
+        recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
+        scanResponder =
+                new ScanResponder(state, reader, channel, records, () -> gate.isClosed() ? 0 : recovery.getDepth());
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         announcedProgress = describeProgress();
     }
@@ -122,12 +129,14 @@ public final class RollbackGuard implements SignalFilter {
         return coordinator;
     }
 
-    /** {@code witnessTimeoutMs} is 0 if the state cannot have been rolled back unnoticed. */
-    public void start(long witnessTimeoutMs) {
-        if (witnessTimeoutMs > 0 && !recovery.isRecovering()) {
-            witnessWait.start(recovery.getNeighbours(), witnessTimeoutMs);
-        }
-        witnessWait.runAfterWait(this::resumeReservations);
+    /** @param verified whether this node has run ever since a leader had a verified state, so that no rollback can lie between */
+    public void start(boolean verified) {
+        positions.startEpoch(environment.getDomainTimeMs());
+        recovery.assignIncarnation();
+        gate.setClosed(!verified
+                && !recovery.isRecovering()
+                && !recovery.getNeighbours().isEmpty());
+        resumeReservations();
     }
 
     /** Returns whether the state is complete, so that the domain may act on its own initiative. */
@@ -135,17 +144,29 @@ public final class RollbackGuard implements SignalFilter {
         return operationsStarted && !recovery.isSuspended();
     }
 
-    public boolean isWaitingForWitnesses() {
-        return witnessWait.isWaiting();
+    /** Returns whether no neighbour can return a reservation that this domain lacks. */
+    public boolean isComplete() {
+        return isOperating() && !recovery.isActive();
     }
 
-    public void runAfterWitnesses(Runnable task) {
-        witnessWait.runAfterWait(task);
+    public StartupGate getGate() {
+        return gate;
+    }
+
+    public void onEntryDurable() {
+        positions.announceIfDue();
+    }
+
+    /** @throws InvalidInputException while a customer's token may be one that the lost configuration had revoked */
+    public void checkConfigCurrent() {
+        if (recovery.hasLostConfig()) {
+            throw createSuspensionError();
+        }
     }
 
     /** @throws InvalidInputException while the domain may lack the reservation that a customer asks about */
     public void checkRecovered() {
-        if (recovery.isRecovering()) {
+        if (recovery.isRecovering() || recovery.hasLostConfig()) {
             throw createSuspensionError();
         }
     }
@@ -171,20 +192,41 @@ public final class RollbackGuard implements SignalFilter {
 
     /** As {@link #checkRecovered}, but a call about a decided request passes once the neighbours have sent everything. */
     public void checkReservation(String customer, String requestId) {
-        if (recovery.isRecovering()) {
-            checkRequest(customer, requestId);
+        if (recovery.isActive()) {
+            checkDecided(customer, requestId, recovery.isRecovering());
         }
     }
 
     /** As {@link #checkAdmitting}, with the same exception as {@link #checkReservation}. */
     public void checkRequest(String customer, String requestId) {
-        if (recovery.isSuspended()) {
-            Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
-            checkCollected();
-            if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
-                throw createSuspensionError();
-            }
+        if (recovery.isActive()) {
+            checkDecided(customer, requestId, recovery.isSuspended());
         }
+    }
+
+    private void checkDecided(String customer, String requestId, boolean suspended) {
+        checkConfigCurrent();
+        checkCollected();
+        Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
+        if (reservation != null && reservation.getPhase() != Reservation.Phase.UNDECIDED) {
+            return;
+        }
+        if (suspended) {
+            throw createSuspensionError();
+        }
+        if (reservation == null ? recovery.isDeferred(customer, requestId) : mayBeRecovered(reservation)) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "",
+                    state.getDomainId() + " has lost the outcome of " + requestId + ", and has not recovered it yet");
+        }
+    }
+
+    /** Returns whether a neighbour may yet return a commit of {@code undecided}, or of a member of its group. */
+    private boolean mayBeRecovered(Reservation undecided) {
+        return recovery.isActive()
+                && undecided.getArrivalMs() <= state.getHeaderView().getIncarnation()
+                && !recovery.listPendingNeighbours().isEmpty();
     }
 
     public RecoveryReport createReport() {
@@ -194,11 +236,25 @@ public final class RollbackGuard implements SignalFilter {
     /** @throws InvalidInputException if a neighbour is not recovered, unless {@code force} is set */
     public void resumeAdmission(String actor, boolean force) {
         recovery.resumeAdmission(actor, force);
+        if (gate.isClosed()) {
+            // The state may have been rolled back.
+            log.append(LogRecord.newBuilder().setSeqFloorMs(environment.getDomainTimeMs()));
+            environment.logEvent(
+                    "admission_resumed", "", "by " + actor + ", although no neighbour has vouched for the state");
+            openGate();
+        }
     }
 
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
-    public void sendEvidence(String neighbourId) {
-        Evidence.Builder evidence = Evidence.newBuilder().setIncomplete(recovery.isRecovering());
+    public void onNeighbourConnected(String neighbourId) {
+        sendEvidence(neighbourId);
+        gossip.onNeighbourConnected(neighbourId);
+    }
+
+    private void sendEvidence(String neighbourId) {
+        Evidence.Builder evidence = Evidence.newBuilder()
+                .setIncomplete(recovery.isCollecting())
+                .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = MAX_EVIDENCE_BYTES;
         for (Segment segment : state.getWitnesses().listSegments(neighbourId)) {
             BorderRecord record = records.createRecord(segment, neighbourId);
@@ -215,11 +271,10 @@ public final class RollbackGuard implements SignalFilter {
         switch (message.getKindCase()) {
             case EVIDENCE -> onEvidence(neighbourId, message.getEvidence());
             case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
-            case SCAN_PAGE -> {
-                if (recovery.onPage(neighbourId, message.getScanPage())) {
-                    resumeReservations();
-                }
-            }
+            case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
+            case SIGNED_POSITION -> positions.storePosition(neighbourId, message.getSignedPosition());
+            case RECOVERED_ORIGINS ->
+                message.getRecoveredOrigins().getRecoveryIdsMap().forEach(gossip::addRecovery);
             case TRACE -> tracer.onTrace(neighbourId, message.getTrace());
             case TRACE_UNCOMMITTED -> tracer.onUncommitted(neighbourId, message.getTraceUncommitted());
             case TRACE_COMMITTED -> onCommittedAttempt(neighbourId, message.getTraceCommitted());
@@ -232,10 +287,10 @@ public final class RollbackGuard implements SignalFilter {
     @Override
     public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
         return switch (signal.type()) {
-            case HOLD, PROBE, QUOTE -> interceptAdmission(local, signal);
+            case HOLD, PROBE, QUOTE -> interceptAdmission(local);
             case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal.toMessage());
-            case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local, signal);
-            case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local, signal);
+            case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
+            case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
             case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
             // The scan may bring the time at which the lost state has released.
             case RELEASE -> recovery.awaitsFirstScan(local.getUpstreamDomain());
@@ -243,9 +298,8 @@ public final class RollbackGuard implements SignalFilter {
         };
     }
 
-    /** A transit hold need not wait: each of its two borders brings its evidence before the signal that leads to a vote. */
-    private boolean interceptAdmission(LocalAttempt local, AttemptSignal signal) {
-        if (recovery.isSuspended()) {
+    private boolean interceptAdmission(LocalAttempt local) {
+        if (recovery.isSuspended() || gate.isClosed()) {
             Signal answer = Signal.newBuilder()
                     .setType(Signal.Type.UNREACHABLE)
                     .setAttempt(local.key())
@@ -254,7 +308,7 @@ public final class RollbackGuard implements SignalFilter {
             environment.sendSignal(local.getUpstreamDomain(), answer);
             return true;
         }
-        return local.isLast() && delayUntilWitnesses(local.getUpstreamDomain(), signal);
+        return false;
     }
 
     private boolean mayLackReplacedRelease(LocalAttempt local) {
@@ -275,11 +329,11 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
-    private boolean interceptPresumption(LocalAttempt local, AttemptSignal signal) {
+    private boolean interceptPresumption(LocalAttempt local) {
         if (log.findSegment(local.key()) != null) {
             return false;
         }
-        if (delayUntilWitnesses(local.isOrigin() ? local.getDownstreamDomain() : local.getUpstreamDomain(), signal)) {
+        if (gate.isClosed()) {
             return true;
         }
         if (needsTrace(local) || (local.isOrigin() && isEarlyInquiry(local.getDownstreamDomain()))) {
@@ -306,12 +360,28 @@ public final class RollbackGuard implements SignalFilter {
             CommitReceipt receipt = recovery.isPending(local.getDownstreamDomain())
                     ? records.sealer().openHold(local.key(), originReceipt)
                     : null;
-            if (receipt == null || !(groups.requestVotes(local, receipt) || recovery.mayFindSibling())) {
+            if (receipt == null || !(groups.requestVotes(local, receipt) || mayFindSibling(receipt))) {
                 abortUnknownAttempt(local);
             }
         } else if (needsTrace(local) && participant.findHold(local) == null && local.isCanonical()) {
             participant.answerRecover(local);
         }
+    }
+
+    /** Returns whether a neighbour may yet return a committed sibling of the held member with {@code receipt}. */
+    private boolean mayFindSibling(CommitReceipt receipt) {
+        List<String> firstHops = receipt.getGroup().getFirstHopsList();
+        boolean found = false;
+        for (String neighbourId : recovery.isSuspended() ? recovery.getNeighbours() : Set.<String>of()) {
+            boolean awaited = recovery.awaitsFirstScan(neighbourId)
+                    && (firstHops.isEmpty() || firstHops.contains(neighbourId) || recovery.isHeard(neighbourId));
+            if (awaited && !recovery.isHeard(neighbourId)) {
+                firstInquiryTimesMs.remove(neighbourId);
+            }
+            // The traces of a neighbour's inquiries bring the commits that only a later domain has.
+            found |= isEarlyInquiry(neighbourId) || awaited;
+        }
+        return found;
     }
 
     private boolean interceptVote(LocalAttempt local, Signal signal) {
@@ -340,22 +410,63 @@ public final class RollbackGuard implements SignalFilter {
         }
     }
 
-    private boolean delayUntilWitnesses(String senderId, AttemptSignal signal) {
-        if (witnessWait.isWaiting()) {
-            witnessWait.runAfterWait(() -> participant.onSignal(senderId, signal));
-        }
-        return witnessWait.isWaiting();
+    private void openGate() {
+        gate.setClosed(false);
+        resumeReservations();
     }
 
     private void onEvidence(String neighbourId, Evidence evidence) {
+        if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
+            return;
+        }
         for (int i = 0; i < Math.min(evidence.getRecordsCount(), WitnessTable.MAX_SEGMENT_COUNT); i++) {
             if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
                 return;
             }
         }
-        if (!evidence.getIncomplete()) {
-            witnessWait.recordEvidence(neighbourId);
+        positions.onEvidenceExamined(neighbourId);
+        // Neighbours that all recover wait for this domain, and there is nobody else to ask.
+        if (gate.isClosed() && (!evidence.getIncomplete() || positions.hasHeardAll(recovery.getNeighbours()))) {
+            openGate();
         }
+    }
+
+    /** Returns true if {@code position} proves a rollback, after which this instance is no longer used. */
+    private boolean examinePosition(String neighbourId, LogCounters position) {
+        PositionExchange.Loss loss = positions.findLoss(position);
+        long lostConfigVersion = loss == PositionExchange.Loss.CONFIGURATION ? position.getConfigVersion() : 0;
+        // A position from before the last recovery is news only once, so a neighbour cannot suspend the domain
+        // repeatedly.
+        boolean newLoss = loss != PositionExchange.Loss.NONE
+                && position.getEpoch() >= state.getHeader().getIncarnation();
+        boolean newConfigLoss = recovery.isPending(neighbourId)
+                && lostConfigVersion > state.getHeader().getRecovery().getLostConfigVersion();
+        if (!newLoss && !newConfigLoss) {
+            return false;
+        }
+        if (lostConfigVersion > 0) {
+            environment.logEvent(
+                    "configuration_lost",
+                    "",
+                    neighbourId + " has seen later changes; repeat them, then run `carrier resume`");
+        }
+        if (!newLoss && recovery.isSuspended()) {
+            recovery.recordLostConfig(lostConfigVersion);
+            return false;
+        }
+        // The lost epoch is in the future if the clocks were set back.
+        positions.startEpoch(position.getEpoch() + 1);
+        restartSuspended(neighbourId, "", "log position", lostConfigVersion);
+        return true;
+    }
+
+    private void restartSuspended(String neighbourId, String reservationId, String subject, long lostConfigVersion) {
+        environment.logEvent(
+                "rollback_detected", reservationId, neighbourId + " has this domain's signature on a lost " + subject);
+        participant.dropUnansweredHolds();
+        recovery.suspendAdmission(lostConfigVersion);
+        positions.onEvidenceExamined(neighbourId);
+        rollbackListener.run();
     }
 
     /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */
@@ -369,14 +480,11 @@ public final class RollbackGuard implements SignalFilter {
             recovery.rescanNeighbour(neighbourId);
             return false;
         }
-        environment.logEvent(
-                "rollback_detected",
+        restartSuspended(
+                neighbourId,
                 record.local().getReservationId(),
-                neighbourId + " has this domain's signature on a lost record of the attempt "
-                        + record.local().getAttemptId());
-        participant.dropUnansweredHolds();
-        recovery.suspendAdmission();
-        rollbackListener.run();
+                "record of the attempt " + record.local().getAttemptId(),
+                0);
         return true;
     }
 
@@ -391,13 +499,21 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     private List<Object> describeProgress() {
-        return List.of(state.getHeader().getRecoveredCount(), recovery.isRecovering(), recovery.isSuspended());
+        return List.of(
+                state.getHeader().getRecoveredCount(),
+                recovery.hasCollectedAll(),
+                recovery.listPendingNeighbours().isEmpty(),
+                recovery.isSuspended());
     }
 
     private void resumeReservations() {
-        operationsStarted |= !witnessWait.isWaiting() && !recovery.isCollecting();
+        operationsStarted |= !gate.isClosed() && !recovery.isCollecting();
         if (operationsStarted) {
-            coordinator.resumeOpenReservations(!recovery.isSuspended());
+            StateHeader header = state.getHeader();
+            if (header.getIncarnation() != 0) {
+                gossip.addRecovery(state.getDomainId(), header.getIncarnation() + header.getRecoveredCount());
+            }
+            coordinator.resumeOpenReservations(!recovery.isSuspended(), this::mayBeRecovered);
         }
     }
 
@@ -405,8 +521,13 @@ public final class RollbackGuard implements SignalFilter {
         return new InvalidInputException(Reply.Kind.UNAVAILABLE, "", describeSuspension());
     }
 
-    private String describeSuspension() {
-        return state.getDomainId() + " admits nothing until it has recovered lost data (suspended-after-restore)";
+    public String describeSuspension() {
+        return state.getDomainId()
+                + (gate.isClosed()
+                        ? " has restarted, and serves nothing until a neighbour vouches for its data or its operator runs `carrier resume`"
+                        : recovery.isRecovering()
+                                ? " admits nothing until it has recovered lost data (suspended-after-restore)"
+                                : " has recovered lost data, and admits nothing until its operator runs `carrier resume` (suspended-after-restore)");
     }
 
     /**

@@ -1,29 +1,29 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.History;
-import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.ScanChecksum;
 import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanRequest;
-import io.bwbroker.proto.Segment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a recovering neighbour every committed attempt of their border, one page at a time. The position stays here,
- * because it is the key of an attempt that may cross another border.
+ * Sends a recovering neighbour every committed attempt of their border, one page at a time. The cursor stays here,
+ * because it would reveal the traffic of other borders.
  */
 final class ScanResponder {
     static final int MAX_PAGE_RECORD_COUNT = 256;
@@ -31,45 +31,39 @@ final class ScanResponder {
     private static final int TARGET_PAGE_BYTES = 96 << 10;
 
     private static final class Scan {
-        ScanPage lastPage = ScanPage.getDefaultInstance();
-        ByteString nextKey = ByteString.EMPTY;
+        /** A new leader of the neighbour may have to repeat the last two requests. */
+        ScanPage previousPage = ScanPage.getDefaultInstance();
+
+        PageResult last = new PageResult(ScanPage.getDefaultInstance(), null);
         boolean busy;
     }
 
+    @Immutable
+    private record PageResult(ScanPage page, @Nullable ByteString nextCursor) {}
+
     /** Runs on another thread. */
-    private final class PageReader implements Predicate<Segment> {
-        final ScanPage.Builder page;
-        final String neighbourId;
-
-        @Nullable
-        ByteString nextKey;
-
-        int byteCount;
-
-        PageReader(ScanPage.Builder page, String neighbourId) {
-            this.page = page;
-            this.neighbourId = neighbourId;
-        }
-
-        PageReader readPage(KeyValueView view, ByteString fromKey) {
-            nextKey = new History(view).scanSegments(fromKey, hold -> Borders.crossesBorder(hold, neighbourId), this);
-            page.setLast(nextKey == null);
-            return this;
-        }
-
-        @Override
-        public boolean test(Segment segment) {
-            BorderRecord record = records.createRecord(segment, neighbourId);
-            page.addRecords(record);
-            byteCount += record.getSerializedSize();
-            return byteCount < TARGET_PAGE_BYTES && page.getRecordsCount() < MAX_PAGE_RECORD_COUNT;
+    @Immutable
+    private record PageQuery(BorderRecords records, String neighbourId, ScanPage previousPage, ByteString cursor) {
+        PageResult readPage(History history) {
+            ScanPage.Builder page = ScanPage.newBuilder()
+                    .setScanId(previousPage.getScanId())
+                    .setPageIndex(previousPage.getPageIndex() + 1);
+            int[] byteCount = {0};
+            ByteString nextCursor =
+                    history.scanSegments(cursor, hold -> Borders.crossesBorder(hold, neighbourId), segment -> {
+                        BorderRecord record = records.createRecord(segment, neighbourId);
+                        page.addRecords(record);
+                        byteCount[0] += record.getSerializedSize();
+                        return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < MAX_PAGE_RECORD_COUNT;
+                    });
+            page.setLast(nextCursor == null)
+                    .setChecksum(extendChecksum(previousPage.getChecksum(), page.getRecordsList()));
+            return new PageResult(page.build(), nextCursor);
         }
     }
 
     private final DomainState state;
-    private final LeaderLog log;
     private final StoreReader reader;
-    private final Scheduler scheduler;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final IntSupplier depth;
@@ -77,20 +71,26 @@ final class ScanResponder {
 
     /** {@code depth} supplies {@code BorderStatus.depth}. */
     ScanResponder(
-            DomainState state,
-            LeaderLog log,
-            StoreReader reader,
-            Scheduler scheduler,
-            BorderChannel channel,
-            BorderRecords records,
-            IntSupplier depth) {
+            DomainState state, StoreReader reader, BorderChannel channel, BorderRecords records, IntSupplier depth) {
         this.state = state;
-        this.log = log;
         this.reader = reader;
-        this.scheduler = scheduler;
         this.channel = channel;
         this.records = records;
         this.depth = depth;
+    }
+
+    /** The digest covers only opaque fields, so it does not depend on which fields a release knows. The MACs cover the offers. */
+    static ScanChecksum extendChecksum(ScanChecksum checksum, List<BorderRecord> pageRecords) {
+        Hasher hasher =
+                Hashing.murmur3_128().newHasher().putBytes(checksum.getDigest().toByteArray());
+        for (BorderRecord record : pageRecords) {
+            hasher.putBytes(record.getAttempt().toByteArray());
+            record.getReleaseReceiptsList().forEach(receipt -> hasher.putBytes(receipt.toByteArray()));
+        }
+        return ScanChecksum.newBuilder()
+                .setRecordCount(checksum.getRecordCount() + pageRecords.size())
+                .setDigest(ByteString.copyFrom(hasher.hash().asBytes()))
+                .build();
     }
 
     /** Works on one request of a neighbour at a time, and drops the others. */
@@ -99,24 +99,31 @@ final class ScanResponder {
         if (scan.busy) {
             return;
         }
-        ScanPage last = scan.lastPage;
+        ScanPage last = scan.last.page;
+        for (ScanPage sent : List.of(scan.previousPage, last)) {
+            if (sent.getScanId() == request.getScanId() && sent.getPageIndex() == request.getPageIndex()) {
+                sendPage(neighbourId, sent);
+                return;
+            }
+        }
         ScanPage.Builder page =
                 ScanPage.newBuilder().setScanId(request.getScanId()).setPageIndex(request.getPageIndex());
-        boolean known = last.getScanId() == request.getScanId();
-        if (known && request.getPageIndex() == last.getPageIndex()) {
-            sendPage(neighbourId, last);
-        } else if (request.getPageIndex() == 0) {
+        ByteString cursor = scan.last.nextCursor;
+        if (request.getPageIndex() == 0) {
             scan.busy = true;
-            page.setStatus(createStatus(neighbourId));
+            PageResult result =
+                    new PageResult(page.setStatus(createStatus(neighbourId)).build(), ByteString.EMPTY);
             // After the barrier the store has the outcome of every hold that the status does not count.
-            log.getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, page, ByteString.EMPTY));
-        } else if (known && !last.getLast() && request.getPageIndex() == last.getPageIndex() + 1) {
+            reader.log().getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, result));
+        } else if (cursor != null
+                && last.getScanId() == request.getScanId()
+                && request.getPageIndex() == last.getPageIndex() + 1) {
             scan.busy = true;
-            ByteString fromKey = scan.nextKey;
+            PageQuery query = new PageQuery(records, neighbourId, last, cursor);
             reader.store()
                     .readInBackground(
-                            view -> new PageReader(page, neighbourId).readPage(view, fromKey),
-                            reader -> scheduler.schedule(0, () -> finishPage(neighbourId, scan, page, reader.nextKey)));
+                            view -> query.readPage(new History(view)),
+                            result -> reader.scheduler().schedule(0, () -> finishPage(neighbourId, scan, result)));
         } else {
             sendPage(neighbourId, page.setExpired(true).build());
         }
@@ -138,11 +145,11 @@ final class ScanResponder {
                 .build();
     }
 
-    private void finishPage(String neighbourId, Scan scan, ScanPage.Builder page, @Nullable ByteString nextKey) {
+    private void finishPage(String neighbourId, Scan scan, PageResult result) {
         scan.busy = false;
-        scan.lastPage = page.build();
-        scan.nextKey = nextKey == null ? ByteString.EMPTY : nextKey;
-        sendPage(neighbourId, scan.lastPage);
+        scan.previousPage = scan.last.page;
+        scan.last = result;
+        sendPage(neighbourId, result.page);
     }
 
     private void sendPage(String neighbourId, ScanPage page) {

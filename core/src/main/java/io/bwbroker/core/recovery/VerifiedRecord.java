@@ -34,8 +34,11 @@ record VerifiedRecord(
                 : local.attempt().getArrivalMs();
     }
 
+    /** An abandoned attempt replaces nothing, so it has no context. */
     AttemptContext getAttemptContext() {
-        return receipt.hasContext() ? receipt.getContext() : local.context();
+        return ownRelease.getAbandoned()
+                ? AttemptContext.getDefaultInstance()
+                : receipt.hasContext() ? receipt.getContext() : local.context();
     }
 
     boolean isCredited() {

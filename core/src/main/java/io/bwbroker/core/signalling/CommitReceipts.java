@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.LoggedHold;
@@ -26,7 +27,8 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
 
     /**
      * Returns {@code local} as this domain forwards it. The origin leaves the receipt of a group's member with the next domain, so that
-     * it can still commit the member if it loses its state after the {@code COMMIT} of a sibling.
+     * it can still commit the member if it loses its state after the {@code COMMIT} of a sibling. Before that, {@code origin_receipt} holds
+     * the first hops of the group, separated by spaces.
      */
     LocalAttempt updateOriginReceipt(LocalAttempt local, LoggedHold hold) {
         if (!local.context().hasOriginReceipt() || local.isLast()) {
@@ -37,7 +39,12 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
             Attempt attempt = local.attempt();
             Reservation reservation = Objects.requireNonNull(
                     log.findReservation(StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId())));
-            ByteString receipt = sealer.sealHold(local.key(), createContent(local, hold, reservation));
+            CommitReceipt.Builder content = createContent(local, hold, reservation).toBuilder();
+            content.getGroupBuilder()
+                    .addAllFirstHops(Splitter.on(' ')
+                            .omitEmptyStrings()
+                            .split(local.context().getOriginReceipt().toStringUtf8()));
+            ByteString receipt = sealer.sealHold(local.key(), content.build());
             if (receipt.size() <= ReceiptSealer.MAX_LIST_BYTES) {
                 context.setOriginReceipt(receipt);
             }

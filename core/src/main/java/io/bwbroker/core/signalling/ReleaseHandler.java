@@ -317,6 +317,7 @@ record ReleaseHandler(
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
         if (local.isOrigin()) {
             receipt.addAllDisruptions(credited.getDisruptionsList())
+                    .setAbandoned(record.getReservation().getNeverConfirmed())
                     .setReplacedBy(
                             replacement == null
                                     ? ""
@@ -327,6 +328,8 @@ record ReleaseHandler(
             credited.getDisruptionsList().stream()
                     .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))
                     .forEach(receipt::addDisruptions);
+            receipt.setAbandoned(credited.getDisruptionsList().stream()
+                    .anyMatch(disruption -> !disruption.getWrittenOffDomain().isEmpty()));
         }
         Segment segment = credited.toBuilder()
                 .setReleasedAtS(releasedAtS)

@@ -13,6 +13,18 @@ import java.util.Locale;
 
 /** Appends changes of the configuration. */
 public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGuard, BrokerEnvironment environment) {
+    private static final int SERIAL_SEQ_BITS = 30;
+
+    /** Returns the seq of the change that has declared the outage with {@code serial}. */
+    public static long getChangeSeq(long serial) {
+        return serial & ((1L << SERIAL_SEQ_BITS) - 1);
+    }
+
+    /** Returns the serial for an outage in the next change. A loss of data repeats seqs, so the upper bits hold its time. */
+    public long createOutageSerial() {
+        long lossTimeS = state.getHeader().getEventSeqFloor() / (1000 * EventTable.SEQS_PER_MS);
+        return lossTimeS << SERIAL_SEQ_BITS | (state.getHeader().getConfigChangeCount() + 1);
+    }
 
     /** @throws InvalidInputException if {@code change} does not apply, or leaves a link less capacity than its load */
     public PendingEntry append(String actor, ConfigChange change) {

@@ -13,6 +13,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
+import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -50,7 +51,14 @@ public final class DomainState {
         this.openReservations = new OpenReservations(store);
         this.witnesses = new WitnessTable(store);
         this.applier = new RecordApplier(
-                this, header, loads, new LedgerWriter(header, witnesses, events), witnesses, openReservations, events);
+                this,
+                header,
+                loads,
+                new LedgerWriter(header, witnesses, events),
+                witnesses,
+                openReservations,
+                events,
+                new RecoveryApplier(header, loads.links));
         this.store = store;
 
         DomainConfig storedConfig = store.get(Table.CONFIG.getFirstKey(), DomainConfig.parser());
@@ -61,6 +69,7 @@ public final class DomainState {
             header.mergeFrom(storedHeader);
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
+            loads.links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
             witnesses.load();
             openReservations.load();
             events.load(store);
@@ -99,6 +108,11 @@ public final class DomainState {
 
     public StateHeader getHeader() {
         return header.build();
+    }
+
+    /** Unlike {@link #getHeader}, it copies nothing, and changes with the state. */
+    public StateHeaderOrBuilder getHeaderView() {
+        return header;
     }
 
     public LiveCounts getLiveCounts() {

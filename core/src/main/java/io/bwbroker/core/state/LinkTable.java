@@ -1,11 +1,13 @@
 package io.bwbroker.core.state;
 
+import com.google.common.collect.Streams;
 import io.bwbroker.core.config.ConfigEditor;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.calendar.LinkRoom;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.BlockedLink;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
@@ -15,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The calendars of the links that a domain owns. */
 public final class LinkTable {
@@ -24,6 +25,7 @@ public final class LinkTable {
     private final Map<String, LinkCalendar> allCalendars = new HashMap<>();
 
     private DomainConfig appliedConfig = DomainConfig.getDefaultInstance();
+    private List<BlockedLink> blockedLinks = List.of();
 
     /** Makes the links and their capacities those of {@code config}. */
     void setCapacities(DomainConfig config) {
@@ -34,7 +36,25 @@ public final class LinkTable {
                 && config.getMaintenanceWindowsList().equals(previous.getMaintenanceWindowsList())) {
             return;
         }
-        Map<String, List<MaintenanceWindow>> windowsByLinkId = Stream.concat(
+        updateCalendars(config);
+    }
+
+    /** Each of {@code links} stops sales as an outage does. */
+    void setBlockedLinks(List<BlockedLink> links) {
+        if (!links.equals(blockedLinks)) {
+            blockedLinks = links;
+            updateCalendars(appliedConfig);
+        }
+    }
+
+    private void updateCalendars(DomainConfig config) {
+        Map<String, List<MaintenanceWindow>> windowsByLinkId = Streams.concat(
+                        blockedLinks.stream()
+                                .map(link -> MaintenanceWindow.newBuilder()
+                                        .setLink(link.getLink())
+                                        .setStartS(link.getStartS())
+                                        .setEndS(link.getEndS())
+                                        .build()),
                         config.getMaintenanceWindowsList().stream(),
                         config.getOutagesList().stream()
                                 .filter(outage -> !outage.hasWithdrawnAtS())

@@ -17,7 +17,6 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.RecoveryChange;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
@@ -31,7 +30,8 @@ record RecordApplier(
         LedgerWriter ledger,
         WitnessTable witnesses,
         OpenReservations openReservations,
-        EventTable events) {
+        EventTable events,
+        RecoveryApplier recovery) {
     /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
     void applyRecord(LoggedRecord record, Transaction transaction) {
         if (header.hasRecovery() && header.getRecovery().getSuspended()) {
@@ -53,10 +53,13 @@ record RecordApplier(
             applyCompletion(completion.reservationKey(), transaction);
         } else {
             applyMessage(record.toLogRecord(), transaction);
+            return;
         }
+        recovery.countRecord(/* changesConfig= */ false, transaction);
     }
 
     private void applyMessage(LogRecord record, Transaction transaction) {
+        recovery.applyRecord(record, transaction);
         switch (record.getRecordCase()) {
             case HOLD -> applyHold(LoggedHold.fromMessage(record.getHold()), transaction);
             case COMMIT -> applyCommit(LoggedCommit.fromMessage(record.getCommit()), transaction);
@@ -67,7 +70,7 @@ record RecordApplier(
             case CREDIT -> applyCredit(record.getCredit(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
-            case RECOVERY_CHANGE -> applyRecoveryChange(record.getRecoveryChange());
+            case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case FEEDS_INDEXED -> header.setFeedsIndexed(true);
             case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
@@ -165,17 +168,6 @@ record RecordApplier(
             applyRelease(adoption.getRelease(), transaction);
         } else if (adoption.hasCredit()) {
             applyCredit(adoption.getCredit(), transaction);
-        }
-    }
-
-    private void applyRecoveryChange(RecoveryChange change) {
-        if (header.getRecovery().getSuspended() && !change.getState().getSuspended()) {
-            header.setSuspendedUntilMs(change.getTimeMs());
-        }
-        if (change.hasState()) {
-            header.setRecovery(change.getState());
-        } else {
-            header.clearRecovery();
         }
     }
 

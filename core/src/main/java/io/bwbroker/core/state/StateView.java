@@ -2,6 +2,9 @@ package io.bwbroker.core.state;
 
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.DomainView;
+import io.bwbroker.core.api.DomainView.CalendarStep;
+import io.bwbroker.core.api.DomainView.HoldStatus;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
@@ -63,6 +66,12 @@ public record StateView(DomainState state, BrokerEnvironment environment) implem
                     calendar.getTotal().getPeak(timeS, stepEndS)));
         }
         return steps;
+    }
+
+    @Override
+    public RecoveryReport.State getRecoveryState() {
+        return RecoveryReport.getState(
+                state.getHeader(), state.getConfig().getTopology().getNeighbours(state.getDomainId()));
     }
 
     @Override

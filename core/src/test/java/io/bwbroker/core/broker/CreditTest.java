@@ -1,6 +1,7 @@
 package io.bwbroker.core.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerOptions;
@@ -57,7 +58,7 @@ class CreditTest {
 
                 @Override
                 public void sendSignal(String domainId, Signal signal) {
-                    borderMessageCount += signal.getBorderMessage().isEmpty() ? 0 : 1;
+                    creditReportCount += isCreditReport(signal) ? 1 : 0;
                     scheduleTask(hopDelayMs, () -> domains.get(domainId).receiveSignal(id, signal));
                 }
             };
@@ -89,7 +90,7 @@ class CreditTest {
     private long nowMs;
     private long hopDelayMs = 1;
     private int requestCount;
-    private int borderMessageCount;
+    private int creditReportCount;
 
     CreditTest() {
         for (int index = 0; index < DIRECTORY.getDomainsCount(); index++) {
@@ -105,7 +106,12 @@ class CreditTest {
                     domains.get(link.getB()).broker.onNeighbourConnected(link.getA());
                 });
         runFor(1000, () -> {});
-        borderMessageCount = 0;
+        creditReportCount = 0;
+    }
+
+    private static boolean isCreditReport(Signal signal) {
+        return assertDoesNotThrow(() -> BorderMessage.parseFrom(signal.getBorderMessage()))
+                .hasCreditReport();
     }
 
     @Test
@@ -148,7 +154,7 @@ class CreditTest {
             reserve("jelvane", "b", "h");
         });
 
-        assertThat(borderMessageCount).isZero();
+        assertThat(creditReportCount).isZero();
         assertThat(latenciesByFlow.get("jelvane a h").getMax()).isBetween(400L, 400L + 2 * 90 + 10);
     }
 

@@ -54,6 +54,7 @@ public final class Audit {
     private final Map<String, OriginRecord> firstRead = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> reservationIdsByDomain = new HashMap<>();
     private final Queue<Evidence> mismatches = new ConcurrentLinkedQueue<>();
+    private final Queue<Violation> overdueHolds = new ConcurrentLinkedQueue<>();
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
     private final LongAdder lostDecisionCount = new LongAdder();
@@ -110,7 +111,8 @@ public final class Audit {
                 answerCount,
                 (System.nanoTime() - startNanos) / 1e9,
                 violations.getCounts(),
-                violations.listExamples());
+                violations.listExamples(),
+                List.copyOf(overdueHolds));
     }
 
     private long countReservations(Predicate<OriginRecord> filter) {
@@ -176,6 +178,9 @@ public final class Audit {
 
         List<Allocation> allocations = domain.listAllocations();
         List<Hold> holds = domain.listHolds();
+        holds.stream()
+                .filter(hold -> hold.ageMs() > HOLD_TIMEOUT.toMillis())
+                .forEach(hold -> overdueHolds.add(describeHold(id, hold)));
         List<LinkCapacity> capacities = LinkCapacity.readCapacities(domain);
         CapacityCheck.findViolations(domain, allocations, holds, capacities, new ReplacedLoads(domains))
                 .forEach(violations::add);
@@ -284,12 +289,14 @@ public final class Audit {
                     .filter(hold -> reservationIds.contains(hold.reservationId()))
                     .toList();
         }
-        for (Hold hold : remaining) {
-            violations.add(
-                    Promise.HOLDS,
-                    hold.reservationId(),
-                    "domain " + id + " still holds " + hold.mbps() + " Mbps after age_ms=" + hold.ageMs());
-        }
+        remaining.forEach(hold -> violations.add(describeHold(id, hold)));
+    }
+
+    private static Violation describeHold(String domainId, Hold hold) {
+        return new Violation(
+                Promise.HOLDS,
+                hold.reservationId(),
+                "domain " + domainId + " still holds " + hold.mbps() + " Mbps after age_ms=" + hold.ageMs());
     }
 
     private interface DomainTask {

@@ -14,6 +14,7 @@ import java.util.Map;
  * @param lostDecisionCount refusals whose decision a domain has lost in a restore or a rollback, which breaks no promise
  * @param historyAnswerCount the responses checked; 0 without a history
  * @param violations examples of each broken promise; {@code violationCounts} has the totals
+ * @param overdueHolds those older than 10 s, which break the third promise unless their path was unreachable meanwhile
  */
 public record AuditReport(
         int domainCount,
@@ -26,7 +27,9 @@ public record AuditReport(
         long historyAnswerCount,
         double elapsedS,
         Map<Promise, Long> violationCounts,
-        List<Violation> violations) {
+        List<Violation> violations,
+        List<Violation> overdueHolds) {
+    private static final int MAX_PRINTED_HOLD_COUNT = 10;
 
     @JsonProperty
     public boolean isClean() {
@@ -58,6 +61,15 @@ public record AuditReport(
             violations.stream()
                     .filter(violation -> violation.promise() == promise)
                     .forEach(violation -> output.printf("      %s: %s%n", violation.subject(), violation.detail()));
+        }
+        if (!overdueHolds.isEmpty()) {
+            output.printf(
+                    Locale.ROOT,
+                    "  warning   %d holds were older than 10 s, which only an unreachable domain excuses%n",
+                    overdueHolds.size());
+            overdueHolds.stream()
+                    .limit(MAX_PRINTED_HOLD_COUNT)
+                    .forEach(hold -> output.printf("      %s: %s%n", hold.subject(), hold.detail()));
         }
         if (lostDecisionCount > 0) {
             output.printf(

@@ -1,6 +1,8 @@
 package io.bwbroker.lab.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.nodes.LocalCluster;
@@ -13,11 +15,17 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Shows the role of every node. Exits 1 unless every domain has a ready leader.")
+@Command(
+        name = "status",
+        description =
+                "Shows the role of every node. Exits 1 unless every domain has a ready leader and admits reservations.")
 final class StatusCommand extends ClusterCommand.DirectoryCommand {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean printsJson;
@@ -46,16 +54,29 @@ final class StatusCommand extends ClusterCommand.DirectoryCommand {
                     .stream()
                     .flatMap(List::stream)
                     .toList();
-            long servingCount = rows.stream()
+            Set<String> leaderIds = rows.stream()
                     .filter(row -> row.ready() && row.role().equals("leader"))
-                    .map(Row::domain)
-                    .distinct()
-                    .count();
+                    .map(Row::node)
+                    .collect(Collectors.toSet());
+            Map<String, Boolean> suspensions = new TreeMap<>();
+            Parallel.mapAll(
+                            domains,
+                            domain -> domain.nodes().stream()
+                                    .filter(node -> leaderIds.contains(node.id()))
+                                    .findFirst()
+                                    .map(leader -> Map.entry(domain.id(), cluster.isSuspended(leader))))
+                    .forEach(found -> found.ifPresent(entry -> suspensions.put(entry.getKey(), entry.getValue())));
+            Set<String> suspendedIds =
+                    Maps.filterValues(suspensions, suspended -> suspended).keySet();
+            int servingCount = suspensions.size() - suspendedIds.size();
             if (printsJson) {
-                System.out.println(
-                        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(Map.of("nodes", rows)));
+                System.out.println(Json.MAPPER
+                        .writerWithDefaultPrettyPrinter()
+                        .writeValueAsString(ImmutableMap.of("nodes", rows, "suspended_domains", suspendedIds)));
             } else {
                 printTable(rows);
+                suspendedIds.forEach(
+                        id -> System.out.printf("Domain %s is suspended; see `bwbroker carrier resume --help`.%n", id));
                 System.out.printf(
                         "%d of %d domains serve; %d of %d nodes are ready.%n",
                         servingCount,

@@ -20,9 +20,11 @@ import io.bwbroker.client.OperatorClient.Allocation;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.OperatorClient.LinkLoad;
+import io.bwbroker.core.admission.RuleSet.Violation;
 import io.bwbroker.lab.audit.DomainRecords.MaintenanceWindow;
 import io.bwbroker.lab.audit.FakeDomain.Listing;
 import io.bwbroker.lab.audit.Violation.Promise;
+import io.bwbroker.proto.LinkCapacity;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -308,12 +310,19 @@ class AuditTest {
     }
 
     @Test
-    void acceptsOldHoldThatIsResolvedWithinTheTimeout() throws InterruptedException {
+    void warnsOfOldHoldThatIsResolvedWithinTheTimeout() throws InterruptedException {
         FakeDomain transit = federation.transit;
         transit.holds.add(createHold("refused", 1));
         transit.runAfterRead(Listing.HOLDS, () -> transit.runAfterRead(Listing.HOLDS, transit.holds::clear));
 
-        assertThat(federation.runAudit().violations()).isEmpty();
+        AuditReport report = federation.runAudit();
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(report.overdueHolds())
+                .singleElement()
+                .extracting(Violation::subject)
+                .asString()
+                .endsWith("/refused");
         assertThat(transit.holds).isEmpty();
     }
 

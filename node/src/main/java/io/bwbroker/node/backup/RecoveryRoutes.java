@@ -38,6 +38,9 @@ public record RecoveryRoutes(BrokerService broker) {
         return Response.createJson(200, json -> {
             json.writeStringField("state", formatName(report.state()));
             json.writeNumberField("recovered_count", report.recoveredCount());
+            json.writeNumberField("incarnation", report.incarnation());
+            json.writeBooleanField("configuration_lost", report.configLost());
+            Json.writeStrings(json, "blocked_links", report.blockedLinks());
             if (report.resumedAtMs() > 0) {
                 Json.writeTimeMs(json, "resumed_at", report.resumedAtMs());
             }

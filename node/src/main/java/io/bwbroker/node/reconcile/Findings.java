@@ -10,6 +10,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.ConfigChangeEntry;
@@ -139,8 +140,10 @@ final class Findings {
                     .get(Table.TERMINATION.createKey(ByteString.copyFromUtf8(reservationId)), Termination.parser());
             return termination != null && termination.getDisruption().getStartS() <= claim.getStartS();
         }
-        ConfigChangeEntry entry =
-                snapshot.rows().get(Table.CONFIG_CHANGE.createKey(claim.getSerial()), ConfigChangeEntry.parser());
+        ConfigChangeEntry entry = snapshot.rows()
+                .get(
+                        Table.CONFIG_CHANGE.createKey(ConfigChanges.getChangeSeq(claim.getSerial())),
+                        ConfigChangeEntry.parser());
         Outage outage =
                 entry == null ? Outage.getDefaultInstance() : entry.getChange().getPutOutage();
         return outage.getLink().equals(claim.getLink())

@@ -60,8 +60,6 @@ final class TestDomain implements AutoCloseable {
             {"source": "stadium", "destination": "studio", "mbps": 6000, "duration_s": 3600}""";
 
     /** A new leader waits at most this long for d02, which never connects. */
-    private static final long WITNESS_TIMEOUT_MS = 2_000;
-
     private static final String BOOTSTRAP = """
             {"terms": {"pricing": {"setup_fee_micros": 5000000, "micros_per_gbps_hour": 1000000}},
              "capacities": [{"id": "stadium", "capacity_mbps": 100000000}, {"id": "studio", "capacity_mbps": 90000000},
@@ -172,7 +170,6 @@ final class TestDomain implements AutoCloseable {
                     nodes.get(index).setStatus(new Status(role, term, leaderIndex, true));
                 }
             }
-            monotonicMs += WITNESS_TIMEOUT_MS;
         });
     }
 

@@ -48,6 +48,9 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
         if (status.role() == Role.LEADER) {
             broker.onLeadershipGained(status.term());
         }
+        if (status.ready()) {
+            broker.onLeaderObserved(status.term());
+        }
         listeners.forEach(listener -> listener.accept(newStatus));
     }
 

@@ -46,6 +46,10 @@ final class EntryProposer {
         return proposedEntryCount;
     }
 
+    void reportLeader(int term) {
+        stateMachine.onLeaderObserved(term);
+    }
+
     /** Reports a change of leadership to the state machine. Call it before and after entries are applied. */
     void updateLeadership() {
         QuorumState quorum = engine.getQuorum();

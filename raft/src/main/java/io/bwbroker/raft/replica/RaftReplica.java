@@ -238,6 +238,9 @@ public final class RaftReplica implements Replica {
             LOGGER.info("Member {} leads term {}", leaderIndex, lastTermWithLeader);
         }
         status = new Status(role, quorum.epoch(), leaderIndex, ready);
+        if (ready) {
+            proposer.reportLeader(quorum.epoch());
+        }
         maintenance.requestRun();
         statusListeners.forEach(listener -> listener.accept(status));
     }

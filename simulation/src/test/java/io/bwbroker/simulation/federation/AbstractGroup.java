@@ -81,6 +81,7 @@ public final class AbstractGroup implements ReplicationGroup {
             catchUp(elected);
             leader = elected;
             elected.onLeadershipGained(term);
+            reportLeader();
         });
     }
 
@@ -191,7 +192,14 @@ public final class AbstractGroup implements ReplicationGroup {
         scheduler.schedule(scheduler.drawDurationUs(1_000, 500_000), this::updateFollowers);
     }
 
+    private void reportLeader() {
+        if (hasWorkingLeader()) {
+            listReachableNodes().forEach(node -> node.onLeaderObserved(term));
+        }
+    }
+
     private void updateFollowers() {
+        reportLeader();
         for (SimulatedNode node : listReachableNodes()) {
             boolean ignoresElection = node.isLeader() && federation.isScripted();
             if (node != leader && !ignoresElection && (node.isLeader() || node.getAppliedCount() < log.size())) {

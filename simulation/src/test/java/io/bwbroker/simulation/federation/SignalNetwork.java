@@ -1,5 +1,6 @@
 package io.bwbroker.simulation.federation;
 
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,19 +92,24 @@ public final class SignalNetwork {
         } while (scheduler.drawBoolean(conditions.duplicationProbability()));
     }
 
-    /** A session delivers evidence before its signals, and loses it only by ending. Other border messages may be lost. */
+    /** A session delivers evidence before its signals. It loses a message that is not repeated only by ending. */
     private void sendBorderMessage(SimulatedNode sender, Envelope envelope) {
         federation.trace("%s sends %s", sender, envelope);
         Conditions conditions = federation.getConditions();
-        boolean lost =
-                !envelope.parseBorderMessage().hasEvidence() && scheduler.drawBoolean(conditions.lossProbability());
+        BorderMessage message = envelope.parseBorderMessage();
+        boolean repeated = !message.hasEvidence() && !message.hasSignedPosition() && !message.hasRecoveredOrigins();
         SimulatedDomain destination = federation.getDomain(envelope.to());
-        if (lost || destination == null || !sender.sessions.containsKey(envelope.to())) {
+        if ((repeated && scheduler.drawBoolean(conditions.lossProbability()))
+                || destination == null
+                || !sender.sessions.containsKey(envelope.to())) {
             return;
         }
         scheduler.schedule(conditions.hopDelayUs(), () -> {
             if (!isCut(envelope.from(), envelope.to())) {
                 destination.listLeaders().forEach(leader -> deliver(borderRewriter.apply(envelope), leader));
+            } else if (!repeated) {
+                sender.sessions.replace(envelope.to(), "broken");
+                scheduleSessionUpdate();
             }
         });
     }

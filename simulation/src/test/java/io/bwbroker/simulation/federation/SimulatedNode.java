@@ -123,6 +123,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     }
 
     @Override
+    public void onLeaderObserved(int term) {
+        broker.onLeaderObserved(term);
+    }
+
+    @Override
     public void onLeadershipLost() {
         federation.trace("%s has lost leadership", this);
         leaderTerm = 0;

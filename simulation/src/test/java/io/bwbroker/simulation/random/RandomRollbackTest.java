@@ -3,12 +3,15 @@ package io.bwbroker.simulation.random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.BrokerOptions;
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.proto.Link;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.RecoveryChecker;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
@@ -141,6 +144,13 @@ class RandomRollbackTest {
             IntStream.range(0, domain.getNodeCount()).forEach(index -> domain.restart(index, Disk.INTACT));
             runBursts(random.nextInt(1, 6));
             scheduler.runForMs(15_000);
+            ClientCall<RecoveryReport> report = checker.getRecovery(domain.getId());
+            scheduler.runUntil(report::isAnswered, 1_000);
+            if (report.getValue().configLost()) {
+                assertThat(report.getValue().neighbours().values())
+                        .isSubsetOf(NeighbourState.RECOVERED, NeighbourState.APPLYING, NeighbourState.CONFLICT);
+                checker.resume(domain.getId(), /* force= */ true);
+            }
             // A release that no neighbour had received is lost. Its client has no answer, and so repeats it.
             releases.forEach(request -> checker.release(request.originId, request.id));
             terminations.forEach(Runnable::run);
@@ -153,8 +163,7 @@ class RandomRollbackTest {
                                 && !checker.wasConfirmed(request.originId, request.id))
                         .forEach(request -> checker.release(request.originId, request.parameters.getReplaces()));
             }
-            // An origin that has lost an outage reroutes when its notice is repeated, after up to a minute.
-            scheduler.runForMs(extended ? 75_000 : 15_000);
+            scheduler.runForMs(15_000);
         }
 
         private void interruptGroup(String originId) {

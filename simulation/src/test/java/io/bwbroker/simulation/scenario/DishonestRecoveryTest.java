@@ -56,7 +56,10 @@ class DishonestRecoveryTest {
         });
 
         scenario.restore(restoredId, backup);
-        scenario.startAndResume(restoredId);
+        scenario.start(restoredId);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getRecovery(restoredId).conflicts()).hasSize(4);
+        scenario.await(scenario.checker.resume(restoredId, true)).getValue();
 
         assertThat(honestRecords).hasSize(2);
         assertThat(scenario.getCounts(restoredId).getChargeCount()).isEqualTo(2);
@@ -96,7 +99,7 @@ class DishonestRecoveryTest {
         assertThat(scenario.getCounts("d1").getChargeCount()).isOne();
         assertThat(scenario.getRecovery("d1").conflicts()).isNotEmpty();
         rewritePages("d0", _ -> List.of());
-        scenario.stop("d1");
+        scenario.restore("d1", backup);
         scenario.startAndResume("d1");
         deliver(
                 "d0",
@@ -150,7 +153,7 @@ class DishonestRecoveryTest {
                 return envelope;
             }
             List<BorderRecord> records = rewriter.apply(message.getScanPage().getRecordsList());
-            message.getScanPageBuilder().clearRecords().addAllRecords(records);
+            message.getScanPageBuilder().clearChecksum().clearRecords().addAllRecords(records);
             return createEnvelope(
                     envelope.from(), envelope.to(), message.build().toByteString());
         });

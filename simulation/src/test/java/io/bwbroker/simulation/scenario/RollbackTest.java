@@ -79,7 +79,7 @@ class RollbackTest {
         }
     }
 
-    /** The origin has lost three terms, in which it has only placed holds, so no neighbour has its signature. */
+    /** The origin has lost three terms, in which it has only placed holds. */
     @Test
     void originAbortsHoldsOfLostTermsAndRepeatsNoAttemptId() {
         RollbackScenario scenario = new RollbackScenario(3, 3);
@@ -100,7 +100,7 @@ class RollbackTest {
         scenario.rollBack("d0", snapshot);
         scenario.deliverAllSignals();
         scenario.start("d0");
-
+        scenario.runForMs(3_000);
         Attempt later = Envelope.parseAttempt(
                 scenario.reserve("later", 1_000).getValue().getAttempt());
         assertThat(attempts).extracting(Attempt::getTerm).contains(later.getTerm(), later.getTerm() + 2);
@@ -123,18 +123,22 @@ class RollbackTest {
         assertThat(scenario.getCounts("d1").hasRecovery()).isFalse();
     }
 
-    /** The witness was down, so the domain has served on its old state, and stops as soon as it hears of it. */
+    /** The operator has resumed the domain on its old state. It recovers as soon as the neighbour returns. */
     @Test
-    void recoversFromWitnessThatReturnsLate() {
+    void recoversFromNeighbourThatReturnsLate() {
         RollbackScenario scenario = new RollbackScenario(3, 3);
         Snapshot snapshot = scenario.createSnapshot("d1");
         scenario.await(scenario.checker.reserve("d1", "east", Scenario.createRequest("d1", "d2", 16_000)));
         scenario.stop("d2");
         scenario.rollBack("d1", snapshot);
         scenario.start("d1");
-        scenario.await(scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000)));
+        scenario.runForMs(1_000);
+        scenario.await(scenario.checker.resume("d1", true)).getValue();
+        scenario.await(scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000)))
+                .getValue();
 
         scenario.start("d2");
+        scenario.runForMs(1_000);
         scenario.checker.reserve("d1", "east", Scenario.createRequest("d1", "d2", 16_000));
         scenario.finish();
     }

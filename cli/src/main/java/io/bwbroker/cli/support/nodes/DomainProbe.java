@@ -45,6 +45,11 @@ final class DomainProbe implements AutoCloseable {
         }
     }
 
+    /** Returns whether the domain admits nothing, because it has or may have lost data. It needs no token. */
+    boolean isSuspended(Node leader) {
+        return client.getMetrics(URI.create(leader.url())).contains("\nbwbroker_domain_suspended 1");
+    }
+
     /** Returns a node that reports itself as the ready leader, without waiting for the nodes that are paused. */
     Optional<Node> findLeader() throws InterruptedException {
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();

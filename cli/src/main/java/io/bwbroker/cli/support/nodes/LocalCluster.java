@@ -197,6 +197,10 @@ public final class LocalCluster implements AutoCloseable {
         return getProbe(getDomainId(node)).fetchStatus(node);
     }
 
+    public boolean isSuspended(Node leader) {
+        return getProbe(getDomainId(leader)).isSuspended(leader);
+    }
+
     /** Returns the node that reports itself as the ready leader of the domain. */
     public Node awaitLeader(String domainId, Duration timeout) throws InterruptedException {
         return new Poller(timeout, LEADER_POLL_INTERVAL_MS)

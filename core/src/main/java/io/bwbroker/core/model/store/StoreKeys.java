@@ -82,6 +82,12 @@ public final class StoreKeys {
         DOCUMENT('u'),
         /** {@code Overlap} by the seqs of its allocation and its hold, while both exist. */
         OVERLAP('v'),
+        /** {@code DeferredRecord} by its key. */
+        DEFERRED_RECORD('X'),
+        /** One {@code Epochs}. */
+        EPOCHS('Y'),
+        /** {@code NeighbourPosition} by neighbour. */
+        NEIGHBOUR_POSITION('Z'),
         /** {@code Witness} by neighbour, kind and position in a ring. */
         WITNESS('w');
 

@@ -2,6 +2,7 @@ package io.bwbroker.node.routes.metrics;
 
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.http.ApiCounters;
 import io.bwbroker.node.http.transport.Response;
@@ -33,6 +34,7 @@ public final class Scrape {
     private final List<HoldStatus> holds;
     private final int openReservationCount;
     private final StateHeader recordCounts;
+    private final RecoveryReport.State recoveryState;
     private final Replica.Status status;
     private final Replica.Statistics statistics;
     private final Map<String, Boolean> connectionStates;
@@ -51,6 +53,7 @@ public final class Scrape {
         holds = view.listHolds();
         openReservationCount = view.getOpenReservationCount();
         recordCounts = view.getCounts();
+        recoveryState = view.getRecoveryState();
         status = replica.getStatus();
         statistics = replica.getStatistics();
         connectionStates = Map.copyOf(neighbours.getConnectionStates());
@@ -112,6 +115,13 @@ public final class Scrape {
                 .addSample(recordCounts.getDecisionCount());
         exposition.addCounters("charges", "Charge records of the domain.").addSample(recordCounts.getChargeCount());
         exposition.addCounters("credits", "Credit records of the domain.").addSample(recordCounts.getCreditCount());
+        exposition
+                .addGauges(
+                        "domain_suspended", "Whether the domain admits nothing, because it has or may have lost data.")
+                .addFlag(recoveryState != RecoveryReport.State.SERVING);
+        exposition
+                .addGauges("domain_recovery_incomplete", "Whether a recovery from the neighbours has not ended.")
+                .addFlag(recordCounts.hasRecovery());
         Exposition.Family sessions =
                 exposition.addGauges("neighbour_connected", "Whether the leader has a session with a neighbour.");
         connectionStates.forEach((neighbour, connected) -> sessions.addFlag(connected, "neighbour", neighbour));

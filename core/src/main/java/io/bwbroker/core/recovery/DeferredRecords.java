@@ -1,0 +1,210 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.RecoveryReport.Conflict;
+import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Page;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.BlockedLink;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.DeferredRecord;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.RecoveryState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authentic records that cannot be adopted yet, because they depend on another record or do not fit. They are rows of the
+ * store, and are retried in passes. Meanwhile the domain sells nothing on their links, and does not reuse their request IDs.
+ */
+final class DeferredRecords {
+    static final int MAX_REPORTED_COUNT = 100;
+
+    /** What a set of deferred records concerns. */
+    private static final class Summary {
+        final Set<String> neighbourIds = new TreeSet<>();
+        final Map<String, BlockedLink> blockedLinks = new TreeMap<>();
+        final List<Conflict> conflicts = new ArrayList<>();
+        final List<Conflict> dependents = new ArrayList<>();
+
+        void blockLink(BlockedLink link) {
+            blockedLinks.merge(
+                    link.getLink(),
+                    link,
+                    (a, b) -> a.toBuilder()
+                            .setStartS(Math.min(a.getStartS(), b.getStartS()))
+                            .setEndS(Math.max(a.getEndS(), b.getEndS()))
+                            .build());
+        }
+    }
+
+    private final DomainState state;
+    private final LeaderLog log;
+    private final BorderRecords records;
+    private final Function<VerifiedRecord, @Nullable Obstacle> adopter;
+    private final Sweep<DeferredRecord> sweep;
+
+    /** Covers every row, and may cover some that are gone. */
+    private Summary summary = new Summary();
+    /** Covers the rows that the running pass has kept, and those added since it began. Null between passes. */
+    private @Nullable Summary passSummary;
+    /** Whether a record may have become adoptable since the last pass began. */
+    private boolean changed = true;
+
+    private boolean settled;
+
+    DeferredRecords(
+            DomainState state,
+            StoreReader reader,
+            BorderRecords records,
+            Function<VerifiedRecord, @Nullable Obstacle> adopter) {
+        this.state = state;
+        this.log = reader.log();
+        this.records = records;
+        this.adopter = adopter;
+        sweep = new Sweep<>(reader, () -> DeferredRecords::readPage, this::retryRecord);
+        sweep.setCompletionListener(this::finishPass);
+        RecoveryState stored = state.getHeader().getRecovery();
+        summary.neighbourIds.addAll(stored.getDeferringNeighboursList());
+        stored.getBlockedLinksList().forEach(summary::blockLink);
+    }
+
+    boolean isEmpty() {
+        return summary.neighbourIds.isEmpty();
+    }
+
+    boolean hasRecordsOf(String neighbourId) {
+        return summary.neighbourIds.contains(neighbourId);
+    }
+
+    /** Returns whether every record was retried, without success, since the last change. */
+    boolean isSettled() {
+        return settled || isEmpty();
+    }
+
+    boolean containsRequest(String customer, String requestId) {
+        return !isEmpty() && findRow(StoreKeys.createReservationKey(customer, requestId)) != null;
+    }
+
+    /** A record that waits for another is listed only if nothing else explains why that one is missing. */
+    List<Conflict> listConflicts(boolean scansComplete) {
+        return !settled
+                ? List.of()
+                : summary.conflicts.isEmpty() && scansComplete ? summary.dependents : summary.conflicts;
+    }
+
+    void writeSummary(RecoveryState.Builder recoveryState) {
+        recoveryState
+                .clearDeferringNeighbours()
+                .addAllDeferringNeighbours(summary.neighbourIds)
+                .clearBlockedLinks()
+                .addAllBlockedLinks(summary.blockedLinks.values());
+    }
+
+    void markChanged() {
+        changed = true;
+        settled = false;
+    }
+
+    /** {@code verified} is the result of verifying {@code record}. */
+    void adoptOrDefer(String neighbourId, BorderRecord record, VerifiedRecord verified) {
+        if (adopter.apply(verified) != null) {
+            log.append(LogRecord.newBuilder()
+                    .setDeferredRecord(DeferredRecord.newBuilder()
+                            .setKey(createKey(neighbourId, verified.local()))
+                            .setNeighbour(neighbourId)
+                            .setRecord(record)));
+            addRecord(summary, neighbourId, verified.local());
+            if (passSummary != null) {
+                addRecord(passSummary, neighbourId, verified.local());
+            }
+        }
+    }
+
+    void retryRecords() {
+        if (passSummary == null && !isEmpty()) {
+            passSummary = new Summary();
+            changed = false;
+            sweep.start();
+        }
+    }
+
+    private static Page<DeferredRecord> readPage(History history, ByteString cursor) {
+        return history.listPage(
+                Table.DEFERRED_RECORD,
+                DeferredRecord.parser(),
+                row -> Table.DEFERRED_RECORD.createKey(row.getKey()),
+                cursor,
+                Sweep.PAGE_SIZE);
+    }
+
+    private void retryRecord(DeferredRecord row) {
+        VerifiedRecord record = Objects.requireNonNull(
+                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
+        Obstacle obstacle = adopter.apply(record);
+        if (obstacle == null) {
+            log.append(LogRecord.newBuilder()
+                    .setDeferredRecord(DeferredRecord.newBuilder().setKey(row.getKey())));
+            markChanged();
+            return;
+        }
+        Summary pass = Objects.requireNonNull(passSummary);
+        addRecord(pass, row.getNeighbour(), record.local());
+        List<Conflict> reported = obstacle.isConflict() ? pass.conflicts : pass.dependents;
+        if (reported.size() < MAX_REPORTED_COUNT) {
+            reported.add(new Conflict(record.local().getReservationId(), row.getNeighbour(), obstacle.detail()));
+        }
+    }
+
+    private void finishPass() {
+        summary = Objects.requireNonNull(passSummary);
+        passSummary = null;
+        settled = !changed;
+        if (changed) {
+            retryRecords();
+        }
+    }
+
+    private void addRecord(Summary target, String neighbourId, LocalAttempt local) {
+        target.neighbourIds.add(neighbourId);
+        for (String linkId : List.of(local.getIngress(), local.getEgress())) {
+            if (state.getLinks().getCalendars().containsKey(linkId)) {
+                target.blockLink(BlockedLink.newBuilder()
+                        .setLink(linkId)
+                        .setStartS(local.attempt().getStartS())
+                        .setEndS(local.attempt().getEndS())
+                        .build());
+            }
+        }
+    }
+
+    /** The origin finds a row by its request ID. Only a request that was booked twice has a second attempt. */
+    private ByteString createKey(String neighbourId, LocalAttempt local) {
+        if (local.isOrigin()) {
+            ByteString key = StoreKeys.createReservationKey(
+                    local.attempt().getCustomer(), local.attempt().getRequestId());
+            DeferredRecord row = findRow(key);
+            if (row == null || row.getRecord().getAttempt().equals(local.key())) {
+                return key;
+            }
+        }
+        return ByteString.copyFromUtf8('/' + neighbourId + '/').concat(local.key());
+    }
+
+    private @Nullable DeferredRecord findRow(ByteString key) {
+        return log.find(Table.DEFERRED_RECORD.createKey(key), DeferredRecord.parser());
+    }
+}
