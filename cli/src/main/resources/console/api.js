@@ -1,6 +1,6 @@
 const TOKEN_STORAGE_KEY = "bwbroker.session";
 /** The server answers these without waiting for a broker for long, so a longer silence means that it is suspended. */
-const POLLED_OPERATIONS = ["overview", "search", "get", "calendar", "refund"];
+const POLLED_OPERATIONS = ["overview", "search", "label", "get", "outcome", "calendar"];
 const POLL_TIMEOUT_MS = 10_000;
 
 /** The server answered with the HTTP status `status`. */

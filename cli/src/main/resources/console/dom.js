@@ -124,6 +124,11 @@ export function createPanelHeading(app, title) {
   return createRow(createHtml("h2", {}, title), createButton("×", app.showSummary, { "aria-label": "Close" }));
 }
 
+/** @param {(string | false | 0 | undefined)[]} texts those that are not a text are omitted */
+export function createWarnings(texts) {
+  return texts.flatMap((text) => (text ? [createHtml("p", { class: "warning" }, text)] : []));
+}
+
 /** @param {unknown} failure */
 export function createError(failure) {
   return createHtml("p", { class: "error" }, failure instanceof Error ? failure.message : String(failure));
@@ -152,11 +157,20 @@ export async function runAction(form, output, action) {
   output.scrollIntoView({ block: "nearest" });
 }
 
-/** Ignores the second click of a double click on a submit button, which may be another one by then. */
-export function preventDoubleSubmit() {
-  addEventListener("click", (event) => {
-    if (event.detail > 1 && event.target instanceof HTMLButtonElement && event.target.type === "submit") {
+/** Ignores the second click of a double click if it submits a form, or if another element is under the pointer by then. */
+export function ignoreRepeatedClicks() {
+  /** @type {EventTarget | null} */
+  let firstTarget = null;
+  const filterClick = (/** @type {MouseEvent} */ event) => {
+    if (!(event.detail > 1)) {
+      firstTarget = event.target;
+    } else if (
+      event.target !== firstTarget ||
+      (event.target instanceof HTMLButtonElement && event.target.type === "submit")
+    ) {
       event.preventDefault();
+      event.stopPropagation();
     }
-  });
+  };
+  addEventListener("click", filterClick, { capture: true });
 }

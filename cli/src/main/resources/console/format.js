@@ -45,12 +45,12 @@ export function formatInterval({ start, end }) {
 }
 
 /**
- * Returns the local time as the value of a `datetime-local` field. It has seconds only if they are not zero.
+ * Returns the local time as the value of a `datetime-local` field.
  * @param {string} time
  */
 export function formatInputTime(time) {
   const date = new Date(time);
-  return new Date(date.getTime() - 60_000 * date.getTimezoneOffset()).toISOString().slice(0, 19).replace(/:00$/, "");
+  return new Date(date.getTime() - 60_000 * date.getTimezoneOffset()).toISOString().slice(0, "YYYY-MM-DDTHH:MM".length);
 }
 
 /** @param {Alternatives} alternatives */
@@ -141,6 +141,20 @@ export function formatDomains(domainIds) {
   return domainIds.length > 3 ? `${domainIds.length} carriers` : domainIds.join(", ");
 }
 
+/**
+ * Returns why the feeds of some origins may be missing or out of date, or "" if all are current.
+ * @param {OriginsByFreshness} origins
+ */
+export function describeFreshness({ STALE: stale, LOADING: loading, LAGGING: lagging }) {
+  return [
+    stale && `stale: no answer from ${formatDomains(stale)}`,
+    loading && `loading ${formatDomains(loading)}`,
+    lagging && "many changes: some appear within a minute",
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
 /** @param {LinkWindow} linkWindow */
 export function formatWindow(linkWindow) {
   const cause = linkWindow.outage ? "Outage" : `Maintenance, ${formatGbps(linkWindow.capacity_mbps)}`;
@@ -156,11 +170,6 @@ export function formatWindow(linkWindow) {
 export function computeCapacityMbps(capacityMbps, windows, timeMs) {
   const current = windows.filter(({ start, end }) => Date.parse(start) <= timeMs && timeMs < Date.parse(end));
   return Math.min(capacityMbps, ...current.map(({ capacity_mbps }) => capacity_mbps));
-}
-
-/** @param {NodeHealth[]} nodes those of one domain */
-export function isServing(nodes) {
-  return nodes.some((node) => node.role === "leader" && node.ready);
 }
 
 /**

@@ -20,20 +20,27 @@ export function parseDurationS(minutesText) {
 
 /**
  * @param {string} text
- * @returns {Micros | undefined} undefined for an empty field
+ * @returns {Micros | null} null for an empty field
  */
 export function parseMicros(text) {
   const match = /^(\d{1,12})(?:\.(\d{1,6}))?$/.exec(text.trim());
   if (!match && text.trim() !== "") {
     throw new Error(`The price limit must be an amount such as 250 or 99.50, but is "${text}".`);
   }
-  return match ? String(BigInt(match[1] + (match[2] ?? "").padEnd(6, "0"))) : undefined;
+  return match ? String(BigInt(match[1] + (match[2] ?? "").padEnd(6, "0"))) : null;
 }
 
-/** @param {string} text such as "match:m03, cost_centre:sport" */
-export function parseLabels(text) {
-  const entries = text
-    .split(/,(?=[^,]*:)/)
+/** @param {string} text gives null if it is empty */
+export function parsePercent(text) {
+  if (!/^(\d{1,6} ?%?)?$/.test(text.trim())) {
+    throw new Error(`The reroute allowance must be a whole percentage such as 50, but is "${text}".`);
+  }
+  return text.trim() === "" ? null : Number.parseInt(text, 10);
+}
+
+/** @param {string[]} labels such as "match:m03" */
+export function parseLabels(labels) {
+  const entries = labels
     .filter((label) => label.trim() !== "")
     .map((label) => {
       const match = /^([^:]+):(.+)$/.exec(label.trim());

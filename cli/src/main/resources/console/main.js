@@ -1,14 +1,13 @@
 import { callApi, signIn } from "./api.js";
-import { enableBooking } from "./booking.js";
-import { createError, getElement, preventDoubleSubmit } from "./dom.js";
+import { BookingForm } from "./booking-form.js";
+import { createError, getElement, ignoreRepeatedClicks } from "./dom.js";
+import { FeedList } from "./feed-list.js";
+import { createFeedPanel } from "./feed-panel.js";
 import { formatDomains } from "./format.js";
 import { createLabelPanel } from "./label-panel.js";
 import { FederationMap } from "./map.js";
-import { MatchForm } from "./match-form.js";
 import { createDomainPanel, createLinkPanel, createSummaryPanel } from "./network-panels.js";
-import { OpenPurchases } from "./purchases.js";
-import { ReservationList } from "./reservation-list.js";
-import { createReservationPanel } from "./reservation-panel.js";
+import { Purchases } from "./purchases.js";
 import { StalenessMonitor } from "./staleness.js";
 import { enableStatement } from "./statement.js";
 import { createTiles } from "./tiles.js";
@@ -36,6 +35,16 @@ async function runConsole() {
   let overview = await callApi("overview");
   /** @type {Panel | undefined} */
   let panel;
+  /** @type {Set<Panel>} */
+  const updatingPanels = new Set();
+
+  async function updatePanel(current = panel) {
+    if (current && !updatingPanels.has(current)) {
+      updatingPanels.add(current);
+      await current.update(overview);
+      updatingPanels.delete(current);
+    }
+  }
 
   /** @param {Panel} newPanel */
   function showPanel(newPanel) {
@@ -46,7 +55,7 @@ async function runConsole() {
     if (reveal) {
       panel.elements[0].scrollIntoView({ block: "nearest" });
     }
-    panel.update(overview);
+    updatePanel();
   }
 
   /** @type {App} */
@@ -58,22 +67,20 @@ async function runConsole() {
     showSummary: () => showPanel(createSummaryPanel(app)),
     showDomain: (domainId) => showPanel(createDomainPanel(app, domainId)),
     showLink: (linkId) => showPanel(createLinkPanel(app, linkId)),
-    showReservation: (origin, requestId, notice) => showPanel(createReservationPanel(app, origin, requestId, notice)),
+    showFeed: (origin, feedId, notice) => showPanel(createFeedPanel(app, origin, feedId, notice)),
     showLabel: (label, notice) => showPanel(createLabelPanel(app, label, notice)),
-    openMatch: (label, feeds) => matchForm?.open(label, feeds),
+    openChange: (feeds, label) => bookingForm?.openChange(feeds, label),
     openStatement: (label) => openStatement?.(label),
-    openBooking: (relation, reservation) => openBooking?.(relation, reservation),
     highlight: (highlight) => map.setHighlight(highlight),
     refreshList: () => list?.refresh(),
   };
   showContext(context);
-  const purchases = new OpenPurchases(app);
+  const purchases = new Purchases(app);
   const staleness = new StalenessMonitor();
   const map = new FederationMap(app);
-  const list = context.customer ? new ReservationList(app) : undefined;
+  const list = context.customer ? new FeedList(app) : undefined;
   const updateTiles = createTiles(context);
-  const openBooking = context.read_only ? undefined : enableBooking(app);
-  const matchForm = context.read_only ? undefined : new MatchForm(app);
+  const bookingForm = context.read_only ? undefined : new BookingForm(app);
   const openStatement = context.customer ? enableStatement(app) : undefined;
   app.showSummary();
 
@@ -86,9 +93,9 @@ async function runConsole() {
         overview = await callApi("overview");
         updateTiles(overview);
         map.update(overview);
-        panel?.update(overview);
+        updatePanel();
         staleness.recordUpdate(requestTimeMs);
-        list?.update(overview);
+        list?.update();
       } catch (failure) {
         staleness.recordFailure(failure);
       }
@@ -99,5 +106,5 @@ async function runConsole() {
 
 // Pasting a new link into the address bar changes only the fragment.
 addEventListener("hashchange", () => location.reload());
-preventDoubleSubmit();
+ignoreRepeatedClicks();
 runConsole().catch(showAlert);

@@ -83,7 +83,7 @@ export function createSummaryPanel(app) {
   const rows = createHtml("div");
   const hint = operator
     ? "The peak of committed and held bandwidth from now on, against the capacity at that time. Select a link for its calendar."
-    : "Select a reservation to see each carrier's decision and charge. Only a link's operator can see its load.";
+    : "Select a feed to see each carrier's decision and charge. Only a link's operator can see its load.";
   app.highlight();
   return {
     elements: [

@@ -1,5 +1,5 @@
 import { callApi } from "./api.js";
-import { createHtml, getElement, getInput, runAction } from "./dom.js";
+import { createHtml, createWarnings, getElement, getInput, runAction } from "./dom.js";
 import { formatMoney } from "./format.js";
 
 /**
@@ -7,7 +7,11 @@ import { formatMoney } from "./format.js";
  * @param {string} grouping
  * @param {string} currency
  */
-function renderStatement({ lines, unsettled_count: unsettledCount }, grouping, currency) {
+function renderStatement(
+  { lines, unsettled_count: unsettledCount, omitted_origins: omittedOrigins },
+  grouping,
+  currency,
+) {
   const createLine = (/** @type {"th" | "td"} */ tag, /** @type {string[]} */ cells) =>
     createHtml("tr", {}, ...cells.map((cell, index) => createHtml(tag, index > 0 ? { class: "number" } : {}, cell)));
   const rows = lines.map((line) =>
@@ -16,14 +20,17 @@ function renderStatement({ lines, unsettled_count: unsettledCount }, grouping, c
       ...[line.charge_micros, line.credit_micros, line.net_micros].map((micros) => formatMoney(micros, currency)),
     ]),
   );
-  const warning = `${unsettledCount} reservations are pending or releasing, so the statement may still change.`;
+  const warnings = [
+    unsettledCount > 0 && `${unsettledCount} reservations are pending or releasing, so the statement may still change.`,
+    omittedOrigins.length > 0 && `Any feeds from ${omittedOrigins.join(", ")} are missing: there was no answer.`,
+  ];
   return [
     createHtml(
       "div",
       { class: "scroller" },
       createHtml("table", {}, createLine("th", [grouping, "Charges", "Credits", "Net"]), ...rows),
     ),
-    ...(unsettledCount > 0 ? [createHtml("p", { class: "warning" }, warning)] : []),
+    ...createWarnings(warnings),
   ];
 }
 

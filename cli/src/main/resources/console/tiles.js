@@ -1,5 +1,5 @@
 import { createHtml, createSvg, getElement } from "./dom.js";
-import { computeCapacityMbps, formatDomains, formatNumber, isServing } from "./format.js";
+import { computeCapacityMbps, formatDomains, formatNumber } from "./format.js";
 
 const SAMPLE_COUNT = 60;
 
@@ -101,11 +101,14 @@ export function createTiles(context) {
     const domains = Object.values(overview.nodes_by_domain);
     const nodes = domains.flat();
     const unknownCount = nodes.filter((node) => node.role === "unknown").length;
+    const servingCount = domains.filter((members) =>
+      members.some((node) => node.role === "leader" && node.ready),
+    ).length;
     const tiles = [
       createTile(
         "health",
         "Brokers serving",
-        unknownCount === nodes.length ? "–" : `${domains.filter(isServing).length} of ${domains.length}`,
+        unknownCount === nodes.length ? "–" : `${servingCount} of ${domains.length}`,
         `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}`,
       ),
     ];

@@ -89,10 +89,6 @@ interface Disruption {
   start: string;
   end?: string;
 }
-interface Relations {
-  replaces?: string;
-  diverse_from?: string;
-}
 interface Route {
   path: string[];
   hops: Hop[];
@@ -105,68 +101,86 @@ interface Quote extends Route {
   alternatives?: Alternatives;
   replaced_credit_micros?: Micros;
   start: string;
+  reservations: Quote[];
 }
-interface Feed {
-  request_id: string;
+interface Service {
   source: string;
   destination: string;
   mbps: number;
   start: string;
   end: string;
 }
-interface Reservation extends Feed, Route, Relations {
-  reservation_id: string;
+interface Reservation extends Service, Route {
+  request_id: string;
   outcome: string;
   state?: string;
-  credit_micros?: Micros;
+  role?: string;
   earlier_refusals: Refusal[];
-  released_at?: string;
-  extends?: string;
-  replaced_by?: string;
-  left_behind: string[];
-  labels: Record<string, string>;
   disruptions: Disruption[];
-  extensions?: string[];
-  backups?: string[];
 }
-interface ReservationSummary extends Feed {
+interface FeedKey {
   origin: string;
-  status: string;
-  total_micros?: Micros;
-  labels: Record<string, string>;
+  feed_id: string;
 }
-interface ReservationPage {
-  reservations: ReservationSummary[];
+interface Feed extends FeedKey, Service {
+  backup: boolean;
+  max_price_micros?: Micros;
+  reroute_percent?: number;
+  labels: Record<string, string>;
+  health: string;
+  left_behind: string[];
+  reservations: Reservation[];
+}
+interface FeedSummary extends FeedKey, Service {
+  status: string;
+  net_micros?: Micros;
+  labels: Record<string, string>;
+  links: string[];
+}
+interface FeedDetails {
+  summary: FeedSummary;
+  feed?: Feed;
+  reservation?: Reservation;
+}
+interface Announcement {
+  status: string;
+  feed_count: number;
+  first: FeedSummary;
+}
+type OriginsByFreshness = Partial<Record<"LAGGING" | "LOADING" | "STALE", string[]>>;
+interface FeedPage {
+  feeds: FeedSummary[];
   page_index: number;
   page_size: number;
   match_count: number;
-  total_count: number;
-  loading_origin_count: number;
-  failed_origins: string[];
-  lagging: boolean;
-}
-interface BookedFeed {
-  reservation: Reservation;
-  extensions: Reservation[];
-  backups: BookedFeed[];
+  announcements: Announcement[];
+  origins_by_freshness: OriginsByFreshness;
 }
 interface LabelSummary {
-  booked: Reservation[];
-  feeds: BookedFeed[];
-  other_count: number;
+  feeds: FeedSummary[];
+  booked_count: number;
   net_micros: Micros;
+  origins_by_freshness: OriginsByFreshness;
 }
-type GroupKind = "feeds" | "extensions";
-interface GroupMember {
+/** A request for a new feed or backup, or a revision of a feed. The page passes their other fields back unread. */
+interface Member {
   origin: string;
-  request_id: string;
-  /** The page passes its other fields back unread. */
-  request: { max_price_micros?: Micros; protectable?: boolean };
+  id: string;
+  request?: { protectable?: boolean; diverse_from?: string; max_price_micros?: Micros };
+  revision?: { extend_s?: number };
+}
+interface QuotedMember extends Member {
   quote: Quote;
+}
+interface Purchase {
+  origin: string;
+  group_id: string;
+  members: Member[];
 }
 interface StatementTable {
   lines: { group: string; charge_micros: Micros; credit_micros: Micros; net_micros: Micros }[];
   unsettled_count: number;
+  omitted_origins: string[];
   csv: string;
 }
 interface ApiResults {
@@ -174,46 +188,16 @@ interface ApiResults {
   context: Context;
   overview: Overview;
   calendar: Calendar;
-  search: ReservationPage;
-  get: Reservation;
-  quote: Quote[];
-  book: Reservation[];
-  extend: Reservation;
-  extension_quote: Quote;
-  refund: { credit_micros: Micros };
-  extension_id: string;
-  release: Reservation;
+  search: FeedPage;
   label: LabelSummary;
-  feeds_plan: GroupMember[];
-  extensions_plan: GroupMember[];
-  book_group: Reservation[];
-  release_quote: { references: object[]; refunds: { credit_micros: Micros }[] };
-  release_all: { released: Reservation[]; remaining_ids: string[]; errors: string[] };
+  get: FeedDetails;
+  quote: QuotedMember[];
+  book: { refusal?: Refusal; refused_feed_id?: string; refused_request_id?: string; cost_micros: Micros };
+  outcome: string;
+  refund: { credit_micros: Micros }[];
+  /** The errors of the releases that are not complete. */
+  release: string[];
   statement: StatementTable;
-}
-
-/** What the user entered for a booking or an extension, or a group with the request ID of its first member. */
-interface PurchaseParameters extends Relations {
-  request_id: string;
-  duration_s?: number;
-  source?: string;
-  destination?: string;
-  mbps?: number;
-  start?: string;
-  backup?: boolean;
-  labels?: Record<string, string>;
-  max_price_micros?: Micros;
-  extends?: string;
-  label?: string;
-  kind?: GroupKind;
-  members?: object[];
-}
-interface Purchase {
-  operation: "book" | "extend" | "book_group";
-  origin: string;
-  parameters: PurchaseParameters;
-  limits: object;
-  sentAtMs: number;
 }
 
 /** What the map emphasizes. A `route` is drawn as one path. */
@@ -224,23 +208,22 @@ interface MapHighlight {
   refusal?: Refusal;
 }
 
-/** The content of the details area. `update` runs at once, and after each poll while the panel is shown. */
+/** The content of the details area. `update` runs at once, and after each poll unless its last promise is pending. */
 interface Panel {
   elements: Element[];
-  update(overview: Overview): void;
+  update(overview: Overview): unknown;
 }
 
 interface App {
   context: Context;
-  readonly purchases: import("./purchases.js").OpenPurchases;
+  readonly purchases: import("./purchases.js").Purchases;
   showSummary(): void;
   showDomain(domainId: string): void;
   showLink(linkId: string): void;
-  showReservation(origin: string, requestId: string, notice?: string): void;
+  showFeed(origin: string, feedId: string, notice?: string): void;
   showLabel(label: string, notice?: string): void;
-  openMatch(label: string, feeds: BookedFeed[]): void;
+  openChange(feeds: Feed[], label?: string): void;
   openStatement(label?: string): void;
-  openBooking(relation: keyof Relations, reservation: Reservation): void;
   highlight(highlight?: MapHighlight): void;
   refreshList(): void;
 }

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.console;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -8,12 +9,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
-/** Keeps a domain that is down from blocking a read for the whole timeout of its client. */
+/** Runs broker calls concurrently. */
 final class BrokerCalls {
     private static final ExecutorService EXECUTOR = Executors.newVirtualThreadPerTaskExecutor();
 
+    private static final int MAX_CONCURRENT_CALLS = 16;
+
     private BrokerCalls() {}
+
+    /** Returns the result of {@code call} for each of {@code inputs}, in order. Throws if one fails. */
+    static <T, R> List<R> callEach(Collection<T> inputs, Function<T, R> call) {
+        return inputs.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, call))
+                .toList();
+    }
 
     /** Runs {@code calls} concurrently, returns the first result and interrupts the rest. Throws if all fail. */
     static <T> T callAny(List<Callable<T>> calls, Duration timeout) {

@@ -1,14 +1,17 @@
 package io.bwbroker.cli.console;
 
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Reservation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +30,8 @@ final class ConsoleApi {
     private final Viewer viewer;
     private final Context context;
     private final List<DomainMonitor> monitors;
-    private final ReservationIndex index;
+    private final FeedIndex index;
     private final Purchases purchases;
-    private final LabelCalls labelCalls;
 
     ConsoleApi(Viewer viewer) {
         this.viewer = viewer;
@@ -45,9 +47,15 @@ final class ConsoleApi {
                 .map(entry ->
                         new DomainMonitor(entry.getValue(), viewer.operators().containsKey(entry.getKey())))
                 .toList();
-        this.index = new ReservationIndex(origins);
+        SortedMap<String, OriginMonitor> monitorsByOrigin = new TreeMap<>();
+        for (DomainMonitor domain : monitors) {
+            BrokerClient client = origins.get(domain.getDomainId());
+            if (client != null) {
+                monitorsByOrigin.put(domain.getDomainId(), new OriginMonitor(client, domain::isDown));
+            }
+        }
+        this.index = new FeedIndex(monitorsByOrigin);
         this.purchases = new Purchases(viewer, index);
-        this.labelCalls = new LabelCalls(viewer, index);
     }
 
     Object handleCall(String operation, Parameters parameters) {
@@ -55,24 +63,18 @@ final class ConsoleApi {
             case "context" -> context;
             case "overview" -> Overview.collectOverview(monitors);
             case "calendar" -> readWithTimeout(() -> fetchCalendar(parameters));
-            case "search" -> searchReservations(parameters);
-            case "get" -> readWithTimeout(() -> getReservation(parameters));
-            case "extension_id" -> purchases.findExtensionId(parameters);
+            case "search" -> searchFeeds(parameters);
+            case "label" -> index.summarizeLabel(parameters.getText("label"));
+            case "get" -> readWithTimeout(() -> fetchDetails(FeedKey.parse(parameters)));
+            case "quote" -> purchases.quoteFeeds(parameters);
+            case "book" -> purchases.bookGroup(parameters);
+            case "outcome" -> readWithTimeout(() -> purchases.fetchOutcome(parameters));
             case "refund" ->
-                readWithTimeout(() ->
-                        viewer.requireOrigin(parameters.getText("origin")).getRefund(parameters.getText("request_id")));
-            case "extension_quote" -> purchases.quoteExtension(parameters);
-            case "quote" -> purchases.quoteFeed(parameters);
-            case "book" -> purchases.bookFeed(parameters);
-            case "extend" -> purchases.extendReservation(parameters);
-            case "release" -> releaseReservation(parameters);
-            case "label" -> labelCalls.summarizeLabel(parameters);
-            case "feeds_plan" -> labelCalls.planFeeds(parameters);
-            case "extensions_plan" -> labelCalls.planExtensions(parameters);
-            case "book_group" -> labelCalls.bookGroup(parameters);
-            case "release_quote" -> labelCalls.quoteRelease(parameters);
-            case "release_all" -> labelCalls.releaseAll(parameters);
-            case "statement" -> labelCalls.createStatement(parameters);
+                BrokerCalls.callEach(
+                        parseKeys(parameters),
+                        key -> viewer.requireOrigin(key.origin()).getFeedRefund(key.feedId()));
+            case "release" -> releaseFeeds(parseKeys(parameters));
+            case "statement" -> StatementTable.fetchStatement(viewer.requireCustomer(), index, parameters);
             default -> throw new HttpException(404, "there is no call " + operation);
         };
     }
@@ -89,10 +91,10 @@ final class ConsoleApi {
                 parameters.getTime("to"));
     }
 
-    private ReservationIndex.Page searchReservations(Parameters parameters) {
+    private FeedIndex.Page searchFeeds(Parameters parameters) {
         viewer.requireCustomer();
-        return index.searchReservations(
-                new ReservationIndex.Search(
+        return index.searchFeeds(
+                new FeedIndex.Search(
                         parameters.getText("text"),
                         parameters.getText("status"),
                         parameters.hasField("from") ? parameters.getTime("from") : Instant.MIN,
@@ -101,15 +103,31 @@ final class ConsoleApi {
                 parameters.getCount("page"));
     }
 
-    private Reservation getReservation(Parameters parameters) {
-        String requestId = parameters.getText("request_id");
-        return index.updateReservation(viewer.requireOrigin(parameters.getText("origin"))
-                .get(requestId)
-                .orElseThrow(() -> new HttpException(404, "there is no reservation " + requestId)));
+    private OriginMonitor.Details fetchDetails(FeedKey key) {
+        return index.getMonitor(key.origin())
+                .fetchDetails(key.feedId())
+                .orElseThrow(() -> new HttpException(404, "there is no feed " + key.feedId()));
     }
 
-    private Reservation releaseReservation(Parameters parameters) {
-        return index.updateReservation(
-                viewer.requireWritableOrigin(parameters.getText("origin")).release(parameters.getText("request_id")));
+    /** Returns an error message for each release that is not complete. One failure does not stop the others. */
+    private List<String> releaseFeeds(List<FeedKey> keys) {
+        keys.forEach(key -> viewer.requireWritableOrigin(key.origin()));
+        return BrokerCalls.callEach(keys, this::releaseFeed).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<String> releaseFeed(FeedKey key) {
+        try {
+            viewer.requireOrigin(key.origin()).releaseFeed(key.feedId());
+            fetchDetails(key);
+            return Optional.empty();
+        } catch (BrokerException failure) {
+            return Optional.of(key.feedId() + ": " + failure.getMessage());
+        }
+    }
+
+    private static List<FeedKey> parseKeys(Parameters parameters) {
+        return parameters.getObjects("feeds").stream().map(FeedKey::parse).toList();
     }
 }

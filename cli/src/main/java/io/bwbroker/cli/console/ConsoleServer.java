@@ -15,6 +15,7 @@ import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.OutcomeUnknownException;
 import io.bwbroker.client.RejectedException;
+import io.bwbroker.client.WrittenOffException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -111,6 +112,7 @@ public final class ConsoleServer implements AutoCloseable {
     private static int getStatusCode(RuntimeException failure) {
         return switch (failure) {
             case HttpException local -> local.statusCode;
+            case WrittenOffException _ -> 410;
             case RejectedException _ -> 422;
             case OutcomeUnknownException _ -> 504;
             default -> 502;

@@ -39,6 +39,12 @@ final class DomainMonitor {
         return nodes.stream().map(NodeMonitor::pollHealth).toList();
     }
 
+    /** Returns whether every node has been polled, and none is a leader that serves. */
+    boolean isDown() {
+        return pollHealth().stream()
+                .noneMatch(node -> node.role().equals("unknown") || (node.role().equals("leader") && node.ready()));
+    }
+
     boolean isOperated() {
         return operator;
     }

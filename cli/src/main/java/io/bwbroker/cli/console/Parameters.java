@@ -2,6 +2,7 @@ package io.bwbroker.cli.console;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import io.bwbroker.client.Json;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -25,30 +26,6 @@ record Parameters(JsonNode body) {
             throw new HttpException(400, field + " must be an integer from 0 to " + Integer.MAX_VALUE);
         }
         return body.path(field).asInt();
-    }
-
-    long getInteger(String field) {
-        if (!body.path(field).isInt()) {
-            throw new HttpException(400, field + " must be a 32-bit integer");
-        }
-        return body.path(field).asInt();
-    }
-
-    /** Money is a string of digits, because a JavaScript number is not exact beyond 2^53. */
-    long getMicros(String field) {
-        try {
-            return Long.parseLong(getText(field));
-        } catch (NumberFormatException failure) {
-            throw new HttpException(400, field + " must be a 64-bit integer in a string");
-        }
-    }
-
-    List<String> getTexts(String field) {
-        JsonNode array = body.path(field);
-        if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isTextual)) {
-            throw new HttpException(400, field + " must be an array of strings");
-        }
-        return array.valueStream().map(JsonNode::asText).toList();
     }
 
     /** An absent {@code field} gives an empty map. */
@@ -75,9 +52,16 @@ record Parameters(JsonNode body) {
         return array.valueStream().map(Parameters::new).toList();
     }
 
+    /** The page sends money as strings of digits, because a JavaScript number is not exact beyond 2^53. */
     <T> T getValue(String field, Class<T> type) {
         try {
-            return Json.MAPPER.treeToValue(body.required(field), type);
+            JsonNode value = body.required(field).deepCopy();
+            value.propertyStream()
+                    .filter(property -> property.getKey().endsWith("_micros")
+                            && property.getValue().isTextual())
+                    .forEach(property -> property.setValue(
+                            LongNode.valueOf(Long.parseLong(property.getValue().asText()))));
+            return Json.MAPPER.treeToValue(value, type);
         } catch (JsonProcessingException | IllegalArgumentException failure) {
             throw new HttpException(400, field + " must be a valid " + type.getSimpleName());
         }

@@ -1,134 +1,158 @@
 package io.bwbroker.cli.console;
 
-import io.bwbroker.cli.booking.Lineage;
-import io.bwbroker.cli.booking.PriceLimits;
-import io.bwbroker.cli.booking.schedule.BookCommand;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
+import io.bwbroker.client.Group;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.WrittenOffException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The calls that quote and buy. The page sets {@code retry} when it repeats a purchase. Without it the request ID must
- * be unused, so that an earlier outcome is never shown as a new one.
- */
-record Purchases(Viewer viewer, ReservationIndex index) {
-    /** Returns the quote of the primary path, followed by that of the backup if one is requested. */
-    List<Quote> quoteFeed(Parameters parameters) {
-        BrokerClient origin = viewer.requireOrigin(viewer.findOrigin(parameters.getText("source")));
-        boolean backup = parameters.getFlag("backup");
-        Quote primary = quoteRequest(origin, createRequest(parameters).protectable(backup));
-        List<Quote> quotes = new ArrayList<>(List.of(primary));
-        if (backup && primary.available()) {
-            quotes.add(origin.quote(createRequest(parameters)
-                    .start(primary.start())
-                    .diverseFromPath(primary.path())
-                    .build()));
-        }
-        return quotes;
+/** The calls that quote and buy. Every purchase is a group of requests for new feeds and revisions of booked ones. */
+record Purchases(Viewer viewer, FeedIndex index) {
+    /** Has {@code request} and its request ID in {@code id}, or {@code revision} and the ID of its feed. */
+    record Member(
+            String origin,
+            String id,
+            @Nullable ReservationRequest request,
+            @Nullable FeedRevision revision,
+            Quote quote) {}
+
+    /** Returns the members for the rows in {@code feeds}, each quoted alone. A new feed's backup follows its primary. */
+    List<Member> quoteFeeds(Parameters parameters) {
+        return BrokerCalls.callEach(
+                        parameters.getObjects("feeds"),
+                        row -> row.hasField("revision") ? List.of(quoteRevision(row)) : quoteNewFeed(row))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
-    /** Returns the primary reservation, followed by the backup if one is requested. */
-    List<Reservation> bookFeed(Parameters parameters) {
-        BrokerClient origin = viewer.requireWritableOrigin(viewer.findOrigin(parameters.getText("source")));
-        String requestId = parameters.getText("request_id");
-        String backupId = requestId + BookCommand.BACKUP_SUFFIX;
-        boolean backup = parameters.getFlag("backup");
-        checkUnused(origin, parameters, backup ? List.of(requestId, backupId) : List.of(requestId));
-        Parameters primaryLimit = parameters.getObject("primary_limit");
-        ReservationRequest.Builder primaryRequest =
-                createRequest(parameters).protectable(backup && !primaryLimit.hasField("path"));
-        Reservation primary =
-                index.updateReservation(origin.reserve(requestId, applyLimit(primaryRequest, primaryLimit)));
-        if (!backup || !primary.isConfirmed()) {
-            return List.of(primary);
-        }
-        ReservationRequest backupRequest = applyLimit(
-                ReservationRequest.between(primary.source(), primary.destination(), primary.mbps())
-                        .start(primary.start())
-                        .end(primary.end())
-                        .labels(primary.labels())
-                        .maxPriceMicros(findMaxPrice(parameters))
-                        .diverseFrom(requestId),
-                parameters.getObject("backup_limit"));
-        try {
-            return List.of(primary, index.updateReservation(origin.reserve(backupId, backupRequest)));
-        } catch (RejectedException failure) {
-            throw new HttpException(422, requestId + " is booked, but its backup is not: " + failure.getMessage());
-        }
-    }
-
-    Reservation extendReservation(Parameters parameters) {
-        BrokerClient origin = viewer.requireWritableOrigin(parameters.getText("origin"));
-        String requestId = parameters.getText("request_id");
-        checkUnused(origin, parameters, List.of(requestId));
-        return index.updateReservation(origin.reserve(requestId, createExtension(parameters)));
-    }
-
-    Quote quoteExtension(Parameters parameters) {
-        return viewer.requireOrigin(parameters.getText("origin")).quote(createExtension(parameters));
-    }
-
-    /** Returns the first unused one of "match:x1", "match:x2" and so on, for "match" and for its extensions. */
-    String findExtensionId(Parameters parameters) {
-        BrokerClient origin = viewer.requireOrigin(parameters.getText("origin"));
-        String feedId = parameters.getText("request_id").replaceFirst(":x\\d{1,6}$", "");
-        int number = 1;
-        while (origin.get(Lineage.createRelatedId(feedId, "x" + number)).isPresent()) {
-            number++;
-        }
-        return Lineage.createRelatedId(feedId, "x" + number);
-    }
-
-    /** Quotes {@code request}, with alternatives if it lacks capacity. See {@link PriceLimits} for its price limit. */
-    static Quote quoteRequest(BrokerClient origin, ReservationRequest.Builder request) {
-        Quote quote = PriceLimits.quoteAndRaiseLimit(origin, request);
-        return quote.refusal() != null && quote.refusal().reason().equals("capacity")
-                ? origin.quote(request.build().withAlternatives())
-                : quote;
-    }
-
-    static void checkUnused(BrokerClient origin, Parameters parameters, List<String> requestIds) {
-        for (String requestId : requestIds) {
-            if (!parameters.getFlag("retry") && origin.get(requestId).isPresent()) {
-                throw new HttpException(409, "The request ID " + requestId + " is already used. Nothing was bought.");
+    /** Confirms all {@code members} or none, and then applies their {@code follow_up} revisions. A repetition with the same {@code group_id} buys nothing twice. */
+    Group bookGroup(Parameters parameters) {
+        String origin = parameters.getText("origin");
+        BrokerClient client = viewer.requireWritableOrigin(origin);
+        Map<String, ReservationRequest> requestsById = new LinkedHashMap<>();
+        Map<String, FeedRevision> revisionsByFeedId = new LinkedHashMap<>();
+        Map<String, FeedRevision> followUpsByFeedId = new LinkedHashMap<>();
+        for (Parameters member : parameters.getObjects("members")) {
+            if (member.hasField("follow_up")) {
+                followUpsByFeedId.put(member.getText("id"), member.getValue("follow_up", FeedRevision.class));
+            }
+            if (member.hasField("revision")) {
+                revisionsByFeedId.put(member.getText("id"), member.getValue("revision", FeedRevision.class));
+            } else {
+                requestsById.put(member.getText("id"), member.getValue("request", ReservationRequest.class));
             }
         }
-    }
-
-    /** {@code limit} has the path and the price that the page showed, or is empty if it showed no quote. */
-    private static ReservationRequest applyLimit(ReservationRequest.Builder request, Parameters limit) {
-        if (limit.hasField("max_price_micros")) {
-            request.maxPriceMicros(findMaxPrice(limit));
+        String groupId = parameters.getText("group_id");
+        Group group = client.reserveGroup(groupId, requestsById, revisionsByFeedId);
+        if (group.outcome() == Reservation.Outcome.CONFIRMED && !followUpsByFeedId.isEmpty()) {
+            try {
+                client.reserveGroup(groupId + ":limits", Map.of(), followUpsByFeedId);
+            } catch (RejectedException failure) {
+                // The page would report a rejection as "nothing was bought".
+                throw new HttpException(
+                        502, "It is booked, with the quoted price as its limit: " + failure.getMessage());
+            }
         }
-        return request.path(limit.hasField("path") ? limit.getTexts("path") : null)
-                .build();
+        index.getMonitor(origin)
+                .refreshSummaries(Stream.concat(requestsById.keySet().stream(), revisionsByFeedId.keySet().stream()));
+        return group;
     }
 
-    static @Nullable Long findMaxPrice(Parameters parameters) {
-        return parameters.hasField("max_price_micros") ? parameters.getMicros("max_price_micros") : null;
+    Reservation.Outcome fetchOutcome(Parameters parameters) {
+        String groupId = parameters.getText("group_id");
+        return viewer.requireOrigin(parameters.getText("origin"))
+                .getGroup(groupId)
+                .orElseThrow(() -> new HttpException(404, "there is no group " + groupId))
+                .outcome();
     }
 
-    private static ReservationRequest createExtension(Parameters parameters) {
-        return ReservationRequest.extending(parameters.getText("extends"))
-                .duration(Duration.ofSeconds(parameters.getCount("duration_s")))
-                .maxPriceMicros(findMaxPrice(parameters))
-                .build();
+    private Member quoteRevision(Parameters row) {
+        FeedKey key = FeedKey.parse(row);
+        FeedRevision revision = row.getValue("revision", FeedRevision.class);
+        BrokerClient client = viewer.requireOrigin(key.origin());
+        Quote quote = client.quoteRevision(key.feedId(), revision);
+        if (quote.refusal() != null
+                && quote.refusal().reason().equals("capacity")
+                && !row.getObject("revision").hasField("extend_s")) {
+            quote = quoteAlternatives(client, key.feedId(), row.getValue("revision", ReservationRequest.class))
+                    .orElse(quote);
+        }
+        return new Member(key.origin(), key.feedId(), null, revision, quote);
     }
 
-    private static ReservationRequest.Builder createRequest(Parameters parameters) {
-        return ReservationRequest.between(
-                        parameters.getText("source"), parameters.getText("destination"), parameters.getCount("mbps"))
-                .start(parameters.hasField("start") ? parameters.getTime("start") : null)
-                .duration(Duration.ofSeconds(parameters.getCount("duration_s")))
-                .replaces(parameters.hasField("replaces") ? parameters.getText("replaces") : null)
-                .diverseFrom(parameters.hasField("diverse_from") ? parameters.getText("diverse_from") : null)
-                .labels(parameters.getTextsByName("labels"))
-                .maxPriceMicros(findMaxPrice(parameters));
+    /** An origin finds alternatives only for one reservation, so this returns nothing for a feed that has several. */
+    private static Optional<Quote> quoteAlternatives(BrokerClient client, String feedId, ReservationRequest changes) {
+        return client.getFeed(feedId)
+                .filter(feed -> feed.reservations().size() == 1)
+                .map(feed -> ReservationRequest.replacing(
+                                feed.reservations().getFirst().requestId())
+                        .source(changes.source())
+                        .destination(changes.destination())
+                        .mbps(changes.mbps())
+                        .start(changes.start())
+                        .end(changes.end()))
+                .map(request -> client.quote(request.build().withAlternatives()))
+                .filter(quote -> quote.alternatives() != null);
+    }
+
+    private List<Member> quoteNewFeed(Parameters row) {
+        String origin = viewer.findOrigin(row.getText("source"));
+        ReservationRequest.Builder request = ReservationRequest.between(
+                        row.getText("source"), row.getText("destination"), row.getCount("mbps"))
+                .start(row.hasField("start") ? row.getTime("start") : null)
+                .duration(Duration.ofSeconds(row.getCount("duration_s")))
+                .labels(row.getTextsByName("labels"))
+                .maxPriceMicros(row.hasField("max_price_micros") ? row.getValue("max_price_micros", Long.class) : null)
+                .reroutePercent(row.hasField("reroute_percent") ? row.getCount("reroute_percent") : null);
+        Member primary = quoteRequest(
+                origin,
+                row.getText("feed_id"),
+                request.protectable(row.getFlag("backup")).build());
+        if (!row.getFlag("backup")) {
+            return List.of(primary);
+        }
+        // The primary is not booked yet, so the quote names its path where the purchase names its ID.
+        request.protectable(false)
+                .diverseFromPath(primary.quote().available() ? primary.quote().path() : null);
+        Member backup = quoteRequest(origin, primary.id() + ":backup", request.build());
+        request.diverseFromPath(null).diverseFrom(primary.id());
+        return List.of(primary, new Member(origin, backup.id(), request.build(), null, backup.quote()));
+    }
+
+    private Member quoteRequest(String origin, String requestId, ReservationRequest request) {
+        BrokerClient client = viewer.requireOrigin(origin);
+        return new Member(
+                origin, findUnusedId(client, requestId), request, null, client.quote(request.withAlternatives()));
+    }
+
+    /** Returns {@code baseId}, with a suffix such as ":r1" if it was refused, released or written off. Throws if it is booked. */
+    private static String findUnusedId(BrokerClient client, String baseId) {
+        for (int retryCount = 0; ; retryCount++) {
+            String requestId = retryCount == 0 ? baseId : baseId + ":r" + retryCount;
+            try {
+                Optional<Reservation> used = client.get(requestId);
+                if (used.isEmpty()) {
+                    return requestId;
+                }
+                if (used.get().outcome() != Reservation.Outcome.REFUSED
+                        && client.getFeed(requestId).filter(Feed::isReleased).isEmpty()) {
+                    throw new HttpException(409, "The ID " + requestId + " is already used. Nothing was bought.");
+                }
+            } catch (WrittenOffException _) {
+                // The origin remembers requestId, but nothing of it is booked.
+            }
+        }
     }
 }

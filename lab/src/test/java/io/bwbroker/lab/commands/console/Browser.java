@@ -32,7 +32,7 @@ final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
     /** Skips the calling test if there is no browser. */
-    Browser(String url) {
+    Browser() {
         Optional<File> browserFile = findExecutable("chromium", "chromium-browser", "google-chrome");
         Optional<File> driverFile = findExecutable("chromedriver");
         assumeTrue(browserFile.isPresent() && driverFile.isPresent(), "chromium and chromedriver must be on PATH");
@@ -55,7 +55,6 @@ final class Browser implements AutoCloseable {
                         .withTimeout(TIMEOUT)
                         .build(),
                 options);
-        driver.get(url);
     }
 
     void click(String selector) throws InterruptedException {
@@ -87,13 +86,15 @@ final class Browser implements AutoCloseable {
         retryUntilSuccess(() -> driver.executeScript("arguments[0].focus()", findElement(selector)));
     }
 
-    /** Resizes the viewport to {@code widthPixels}, and returns by how much the page is wider. */
+    /** Returns by how much the page is wider than a viewport of {@code widthPixels}. */
     long measureOverflowPixels(int widthPixels) {
         driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",
                 Map.of("width", widthPixels, "height", 800, "deviceScaleFactor", 1, "mobile", false));
-        return (Long) driver.executeScript(
+        long overflowPixels = (Long) driver.executeScript(
                 "return document.documentElement.scrollWidth - document.documentElement.clientWidth");
+        driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        return overflowPixels;
     }
 
     /** Clicks twice at one position, slowly enough for the first click to get its answer. */
@@ -104,6 +105,15 @@ final class Browser implements AutoCloseable {
                 .pause(Duration.ofMillis(400))
                 .click()
                 .perform());
+    }
+
+    /** Presses the mouse button on {@code selector}, and releases it after a poll has changed {@code updatedSelector}. */
+    void clickAcrossUpdate(String selector, String updatedSelector) throws InterruptedException {
+        retryUntilSuccess(
+                () -> new Actions(driver).clickAndHold(findElement(selector)).perform());
+        String oldText = getText(updatedSelector);
+        retryUntilSuccess(() -> assertThat(getText(updatedSelector)).isNotEqualTo(oldText));
+        new Actions(driver).release().perform();
     }
 
     /** Returns the text of the dialog. */
@@ -127,6 +137,16 @@ final class Browser implements AutoCloseable {
 
     void openUrl(String url) {
         driver.get(url);
+    }
+
+    /** Answers the page's calls of {@code url} with {@code statusCode} until the next page load. */
+    void mockFailure(String url, int statusCode, String detail) {
+        driver.executeScript("""
+                const [url, status, detail] = arguments;
+                const realFetch = fetch;
+                window.fetch = async (target, options) =>
+                  target === url ? Response.json({detail}, {status}) : realFetch(target, options);
+                """, url, statusCode, detail);
     }
 
     void reloadPage() {

@@ -1,25 +1,15 @@
 import { callApi } from "./api.js";
 import { createBadge, createButton, createError, createHtml, getElement, updateChildren } from "./dom.js";
-import { formatDomains, formatInterval, formatMoney, formatNumber, isServing, listUserLabels } from "./format.js";
+import { describeFreshness, formatInterval, formatMoney, formatNumber, listUserLabels } from "./format.js";
 
-/**
- * @param {ReservationPage} page
- * @param {string[]} staleOrigins
- */
-function describePage(page, staleOrigins) {
+/** @param {FeedPage} page */
+function describePage(page) {
   const firstIndex = page.page_index * page.page_size;
-  const range = `${formatNumber(firstIndex + 1)}–${formatNumber(firstIndex + page.reservations.length)}`;
-  const complete = page.loading_origin_count === 0 && staleOrigins.length === 0;
-  return [
-    page.match_count === 0
-      ? `No reservations${complete ? "" : " known"}`
-      : `${range} of ${formatNumber(page.match_count)}`,
-    page.loading_origin_count > 0 && `loading ${page.loading_origin_count} origins`,
-    page.lagging && "many changes: some appear within a minute",
-    staleOrigins.length > 0 && `stale: no answer from ${formatDomains(staleOrigins)}`,
-  ]
-    .filter(Boolean)
-    .join(" · ");
+  const range = `${formatNumber(firstIndex + 1)}–${formatNumber(firstIndex + page.feeds.length)}`;
+  const freshness = describeFreshness(page.origins_by_freshness);
+  const count =
+    page.match_count === 0 ? `No feeds${freshness ? " known" : ""}` : `${range} of ${formatNumber(page.match_count)}`;
+  return freshness ? `${count} · ${freshness}` : count;
 }
 
 /**
@@ -38,7 +28,7 @@ function selectLabel(labels, searchText) {
 }
 
 /** Shows one page of a search. The server holds the index, so the page size bounds the work here. */
-export class ReservationList {
+export class FeedList {
   #app;
   #search = getElement("search", HTMLInputElement);
   #status = getElement("status-filter", HTMLSelectElement);
@@ -49,8 +39,6 @@ export class ReservationList {
   #pageIndex = 0;
   #latestCallNumber = 0;
   #polling = false;
-  /** @type {string[]} */
-  #downOrigins = [];
 
   /** @param {App} app */
   constructor(app) {
@@ -64,11 +52,7 @@ export class ReservationList {
     this.#next.addEventListener("click", () => this.#showPage(this.#pageIndex + 1));
   }
 
-  /** @param {Overview} overview shows that an origin is down long before its listing fails */
-  async update({ nodes_by_domain: nodesByDomain }) {
-    this.#downOrigins = this.#app.context.origins.filter(
-      (origin) => !isServing(nodesByDomain[origin]) && nodesByDomain[origin].every((node) => node.role !== "unknown"),
-    );
+  async update() {
     if (!this.#polling) {
       this.#polling = true;
       await this.refresh();
@@ -94,18 +78,35 @@ export class ReservationList {
         this.#pageIndex = page.page_index;
         this.#previous.disabled = page.page_index === 0;
         this.#next.disabled = (page.page_index + 1) * page.page_size >= page.match_count;
-        const staleOrigins = [...new Set([...page.failed_origins, ...this.#downOrigins])];
-        summary.textContent = describePage(page, staleOrigins);
+        const staleOrigins = page.origins_by_freshness.STALE ?? [];
+        summary.textContent = summary.title = describePage(page);
         updateChildren(
           getElement("list", HTMLElement),
-          page.reservations.map((reservation) =>
-            this.#createRow(reservation, staleOrigins.includes(reservation.origin)),
-          ),
+          page.feeds.map((feed) => this.#createRow(feed, staleOrigins.includes(feed.origin))),
+        );
+        updateChildren(
+          getElement("announcements", HTMLElement),
+          page.announcements.map((announcement) => this.#createAnnouncement(announcement)),
         );
       }
     } catch (failure) {
       summary.replaceChildren(createError(failure));
     }
+  }
+
+  /**
+   * Returns a button that lists the announced feeds and opens the first.
+   * @param {Announcement} announcement
+   */
+  #createAnnouncement({ status, feed_count: feedCount, first }) {
+    const showFeeds = () => {
+      this.#search.value = this.#day.value = "";
+      this.#status.value = status;
+      this.#showPage(0);
+      this.#app.showFeed(first.origin, first.feed_id);
+    };
+    const others = feedCount > 1 ? `and ${formatNumber(feedCount - 1)} more are` : "is";
+    return createButton(`${first.feed_id} ${others} ${status}`, showFeeds, { class: "badge", "data-status": status });
   }
 
   /** @param {number} pageIndex */
@@ -116,30 +117,26 @@ export class ReservationList {
   }
 
   /**
-   * @param {ReservationSummary} reservation
+   * @param {FeedSummary} feed
    * @param {boolean} stale
    */
-  #createRow(reservation, stale) {
-    const { origin, request_id } = reservation;
-    const label = selectLabel(reservation.labels, this.#search.value);
+  #createRow(feed, stale) {
+    const { origin, feed_id } = feed;
+    const label = selectLabel(feed.labels, this.#search.value);
     return createHtml(
       "tr",
       stale ? { class: "stale-row", title: `${origin} does not answer` } : {},
       createHtml(
         "td",
         {},
-        createButton(request_id, () => this.#app.showReservation(origin, request_id)),
+        createButton(feed_id, () => this.#app.showFeed(origin, feed_id)),
       ),
-      createHtml("td", {}, createBadge(reservation.status)),
+      createHtml("td", {}, createBadge(feed.status)),
       createHtml("td", { class: "label" }, label ? createButton(label, () => this.#app.showLabel(label)) : ""),
-      createHtml("td", {}, `${reservation.source} → ${reservation.destination}`),
-      createHtml("td", { class: "number" }, formatNumber(reservation.mbps / 1000)),
-      createHtml("td", { class: "time" }, formatInterval(reservation)),
-      createHtml(
-        "td",
-        { class: "number" },
-        formatMoney(reservation.total_micros, this.#app.context.directory.currency),
-      ),
+      createHtml("td", {}, `${feed.source} → ${feed.destination}`),
+      createHtml("td", { class: "number" }, formatNumber(feed.mbps / 1000)),
+      createHtml("td", { class: "time" }, formatInterval(feed)),
+      createHtml("td", { class: "number" }, formatMoney(feed.net_micros, this.#app.context.directory.currency)),
     );
   }
 }

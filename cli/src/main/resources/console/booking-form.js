@@ -1,0 +1,193 @@
+import { createError, createHtml, createRow, getElement, getInput, runAction } from "./dom.js";
+import { FeedFields } from "./feed-fields.js";
+import { formatMoney, formatRefundTerms } from "./format.js";
+import { listRoutes, Quotation, renderMembers } from "./quotes.js";
+
+/** The dialog that books or changes one feed, or all feeds of a match. */
+export class BookingForm {
+  #app;
+  #dialog = getElement("booking", HTMLDialogElement);
+  #form = getElement("booking-form", HTMLFormElement);
+  #output = getElement("booking-result", HTMLOutputElement);
+  #bookControls = getElement("book-controls", HTMLFieldSetElement);
+  #fields = new FeedFields([], () => {});
+  /** @type {string | undefined} The label whose feeds are being changed. */
+  #label;
+  /** @type {string | undefined} The title of a new booking that is not confirmed yet. Closing keeps its values. */
+  #draftTitle;
+  /** @type {Quotation | undefined} The quote that is shown for the values in the form. */
+  #quotation;
+  #running = false;
+
+  /** @param {App} app */
+  constructor(app) {
+    this.#app = app;
+    const { directory, origins } = app.context;
+    for (const site of directory.sites.toSorted((first, second) => first.id.localeCompare(second.id))) {
+      for (const list of origins.includes(site.domain)
+        ? ["source-sites", "destination-sites"]
+        : ["destination-sites"]) {
+        getElement(list, HTMLDataListElement).append(createHtml("option", { value: site.id }, site.domain));
+      }
+    }
+    const listenersByButtonId = {
+      "open-booking": () => this.#openDraft(false),
+      "open-match": () => this.#openDraft(true),
+      "close-booking": () => this.#dialog.close(),
+      "add-feed": () => this.#fields.addRow(),
+    };
+    for (const [id, listener] of Object.entries(listenersByButtonId)) {
+      getElement(id, HTMLButtonElement).hidden = false;
+      getElement(id, HTMLButtonElement).addEventListener("click", listener);
+    }
+    this.#form.addEventListener("input", () => this.#handleEdit());
+    this.#form.addEventListener("submit", async (event) => {
+      event.preventDefault();
+      this.#running = true;
+      await runAction(this.#form, this.#output, () =>
+        event.submitter?.id === "book" ? this.#bookFeeds() : this.#showQuote(),
+      );
+      this.#running = false;
+    });
+  }
+
+  /**
+   * @param {Feed[]} feeds earliest first
+   * @param {string} [label] the label that selected `feeds`
+   */
+  openChange(feeds, label) {
+    if (!this.#running) {
+      this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false);
+    }
+    this.#dialog.showModal();
+  }
+
+  /** @param {boolean} match */
+  #openDraft(match) {
+    const title = match ? "Book a match" : "Book a feed";
+    if (!this.#running && this.#draftTitle !== title) {
+      this.#resetForm(title, [], undefined, match);
+      // With the ID of a booking that has no answer, entering that feed again cannot buy it twice.
+      const openMember = this.#app.purchases
+        .listOpenPurchases()
+        .flatMap(({ members }) => members)
+        .find(({ request }) => request);
+      this.#fields.addRow(match ? "" : (openMember?.id ?? `feed-${crypto.randomUUID().slice(0, 8)}`));
+    }
+    this.#dialog.showModal();
+  }
+
+  /**
+   * @param {string} title
+   * @param {Feed[]} feeds
+   * @param {string | undefined} label
+   * @param {boolean} newMatch
+   */
+  #resetForm(title, feeds, label, newMatch) {
+    this.#label = label;
+    this.#draftTitle = feeds.length === 0 ? title : undefined;
+    this.#fields = new FeedFields(feeds, () => this.#handleEdit());
+    getElement("booking-title", HTMLElement).textContent = title;
+    getElement("start-label", HTMLElement).textContent =
+      `Local start${[" (empty for now)", ""][feeds.length] ?? " of the first feed"}`;
+    getInput("start").required = feeds.length > 0;
+    getInput("match-name").required = newMatch;
+    getElement("match-field", HTMLElement).hidden = !newMatch;
+    getElement("add-feed", HTMLElement).hidden = !newMatch && !label;
+    this.#handleEdit();
+  }
+
+  #listOrigins() {
+    const sources = this.#fields.listSources();
+    return [
+      ...new Set(
+        this.#app.context.directory.sites.filter(({ id }) => sources.includes(id)).map(({ domain }) => domain),
+      ),
+    ];
+  }
+
+  #handleEdit() {
+    const origins = this.#listOrigins();
+    this.#fields.setDefaultIds(this.#label?.replace(/^[^:]*:/, "") ?? getInput("match-name").value);
+    this.#quotation = undefined;
+    this.#bookControls.disabled = false;
+    this.#output.replaceChildren();
+    getElement("book", HTMLElement).textContent =
+      origins.length > 1
+        ? "Book carrier by carrier"
+        : `Book${this.#fields.listSources().length > 1 ? " all or none" : ""}`;
+    getElement("origins-note", HTMLElement).hidden = origins.length < 2;
+  }
+
+  /**
+   * Each member is quoted alone, so one that lacks capacity may get what another revision in its group gives up.
+   * @param {Quotation} quotation
+   */
+  #maySucceed({ members, unavailable, originCount }) {
+    return unavailable.every(
+      (member) =>
+        member.quote.refusal?.reason === "capacity" &&
+        originCount === 1 &&
+        members.some((other) => other !== member && other.revision),
+    );
+  }
+
+  async #showQuote() {
+    const quotation = await Quotation.fetchQuotes(this.#fields.readFeeds());
+    const { members, unavailable, netMicros } = quotation;
+    const { currency } = this.#app.context.directory;
+    const hops = members
+      .filter(({ quote }) => quote.available)
+      .flatMap(listRoutes)
+      .flatMap((route) => route.hops);
+    const title = `${this.#draftTitle ? "Total" : "Difference"}${unavailable.length > 0 ? " of the available ones" : ""}`;
+    this.#quotation = quotation;
+    this.#bookControls.disabled = !this.#maySucceed(quotation);
+    this.#output.replaceChildren(...renderMembers(members, currency));
+    if (this.#maySucceed(quotation)) {
+      const note =
+        "Each is quoted alone. An unavailable one can still get the capacity that the others give up, at its current price.";
+      this.#output.append(
+        createRow(createHtml("strong", {}, title), createHtml("strong", {}, formatMoney(netMicros, currency))),
+        hops.length > 0 ? createHtml("p", { class: "muted" }, formatRefundTerms(hops, currency)) : "",
+        unavailable.length > 0 ? createHtml("p", { class: "warning" }, note) : "",
+      );
+    }
+  }
+
+  async #bookFeeds() {
+    const shownQuotation = this.#quotation;
+    const quotation = shownQuotation ?? (await Quotation.fetchQuotes(this.#fields.readFeeds()));
+    const { currency } = this.#app.context.directory;
+    // Book stays disabled until the next edit or quote, so that a repeated click starts no second purchase.
+    this.#bookControls.disabled = true;
+    this.#quotation = undefined;
+    const current = (await shownQuotation?.refetchForSeveralOrigins()) ?? quotation;
+    if (!this.#maySucceed(current)) {
+      this.#output.replaceChildren(
+        createError("Nothing was bought or changed."),
+        ...renderMembers(current.unavailable, currency),
+      );
+      this.#dialog.showModal();
+      return;
+    }
+    const members = shownQuotation?.limitMembers() ?? quotation.members.map(({ quote: _, ...member }) => member);
+    const costMicros = await this.#app.purchases.buyMembers(members).catch((failure) => {
+      this.#dialog.showModal();
+      const competing = members.length > 1 && current.unavailable.length === 0 && failure.cause?.reason === "capacity";
+      throw competing ? new Error(`${failure.message} Each was available alone, but not all together.`) : failure;
+    });
+    this.#draftTitle = undefined;
+    if (this.#dialog.open) {
+      const notice = `Confirmed for ${formatMoney(costMicros, currency)}.`;
+      const matchName = getInput("match-name").value.trim();
+      const label = matchName ? `match:${matchName}` : this.#label;
+      this.#dialog.close();
+      if (label) {
+        this.#app.showLabel(label, notice);
+      } else {
+        this.#app.showFeed(members[0].origin, members[0].id, notice);
+      }
+    }
+  }
+}

@@ -1,0 +1,190 @@
+import { createButton, createHtml, getElement, getInput } from "./dom.js";
+import { formatInputTime, listUserLabels } from "./format.js";
+import { parseDurationS, parseLabels, parseMbps, parseMicros, parsePercent } from "./inputs.js";
+
+/** @param {HTMLInputElement} input */
+function isEdited(input) {
+  return input.type === "checkbox" ? input.checked !== input.defaultChecked : input.value !== input.defaultValue;
+}
+
+/**
+ * Returns the fields of one feed.
+ * @param {Partial<Feed>} values
+ * @param {Feed} [feed] the booked feed that the row changes
+ */
+function createFeedRow({ feed_id = "", source = "", destination = "", mbps = 6000, backup }, feed) {
+  const element = createHtml("div", { class: "feed-row" });
+  /** @type {(label: string, name: string, attributes: import("./dom.js").Attributes) => HTMLInputElement} */
+  const addField = (label, name, attributes) => {
+    const input = createHtml("input", { name, autocomplete: "off", ...attributes });
+    element.append(createHtml("label", { class: "field" }, label, input));
+    return input;
+  };
+  return {
+    element,
+    feed,
+    id: addField("Feed ID", "feed_id", { value: feed_id, ...(feed && { readonly: "" }) }),
+    source: addField("Source", "source", { value: source, list: "source-sites", required: "" }),
+    destination: addField("Destination", "destination", {
+      value: destination,
+      list: "destination-sites",
+      required: "",
+    }),
+    gbps: addField("Gbps", "gbps", { value: mbps / 1000, inputmode: "decimal", required: "" }),
+    backup: addField("Backup", "backup", { type: "checkbox", ...(backup && { checked: "" }) }),
+  };
+}
+
+/** @typedef {ReturnType<typeof createFeedRow>} FeedRow */
+
+/** The fields of the booking form: a row for each feed, and the time, labels and limits that the rows share. */
+export class FeedFields {
+  /** @type {FeedRow[]} */
+  #rows;
+  #bookedFeeds;
+  /** The labels, as "name:value", that all of `#bookedFeeds` have. */
+  #sharedLabels;
+  #editListener;
+
+  /**
+   * @param {Feed[]} feeds the booked feeds to change, earliest first; empty for a new booking
+   * @param {() => void} editListener runs when a row is added or removed
+   */
+  constructor(feeds, editListener) {
+    this.#bookedFeeds = feeds;
+    this.#editListener = editListener;
+    this.#rows = feeds.map((feed) => createFeedRow(feed, feed));
+    const labelLists = feeds.map((feed) => listUserLabels(feed.labels));
+    this.#sharedLabels = (labelLists[0] ?? []).filter((label) => labelLists.every((labels) => labels.includes(label)));
+    const first = feeds.at(0);
+    const textsByInputId = {
+      "match-name": [""],
+      start: [first ? formatInputTime(first.start) : ""],
+      minutes: [String(first ? Math.ceil((Date.parse(first.end) - Date.parse(first.start)) / 60_000) : 180)],
+      labels: [this.#sharedLabels.join(", ")],
+      "max-price": feeds.map((feed) =>
+        feed.max_price_micros
+          ?.padStart(7, "0")
+          .replace(/(\d{6})$/, ".$1")
+          .replace(/0{1,4}$/, ""),
+      ),
+      "reroute-percent": feeds.map((feed) => feed.reroute_percent?.toString()),
+    };
+    for (const [inputId, texts] of Object.entries(textsByInputId)) {
+      const input = getInput(inputId);
+      const mixed = new Set(texts).size > 1;
+      input.value = input.defaultValue = mixed ? "" : (texts[0] ?? "");
+      input.placeholder = mixed ? "each feed keeps its own" : "";
+    }
+    getElement("feed-rows", HTMLElement).replaceChildren(...this.#rows.map((row) => row.element));
+  }
+
+  /** Adds a row for a new feed between the sites of the last row. */
+  addRow(feedId = "") {
+    const last = this.#rows.at(-1);
+    const row = createFeedRow({ feed_id: feedId, source: last?.source.value, destination: last?.destination.value });
+    const removeRow = () => {
+      this.#rows = this.#rows.filter((other) => other !== row);
+      row.element.remove();
+      this.#editListener();
+    };
+    row.element.append(last ? createButton("×", removeRow, { "aria-label": "Remove this feed" }) : "");
+    this.#rows.push(row);
+    getElement("feed-rows", HTMLElement).append(row.element);
+    row.id.focus();
+    this.#editListener();
+  }
+
+  /** @param {string} matchName gives IDs such as "Cup-final-1" to the rows without one */
+  setDefaultIds(matchName) {
+    const words = matchName
+      .normalize("NFD")
+      .replace(/\p{M}/gu, "")
+      .match(/[A-Za-z0-9]+/g);
+    for (const [index, row] of this.#rows.entries()) {
+      row.id.placeholder = `${words?.join("-").slice(0, 80) ?? "feed"}-${index + 1}`;
+    }
+  }
+
+  listSources() {
+    return this.#rows.map((row) => row.source.value.trim());
+  }
+
+  /** Returns the new feeds, and a revision for each edited one. Without any edit, it revises the incomplete feeds. */
+  readFeeds() {
+    const feeds = this.#rows.map((row) => (row.feed ? this.#readRevision(row, row.feed) : this.#readNewFeed(row)));
+    const duplicate = feeds.find(
+      (feed, index) => feeds.findIndex((other) => other.feed_id === feed.feed_id) < index && !("revision" in feed),
+    );
+    if (duplicate) {
+      throw new Error(`Two feeds have the ID ${duplicate.feed_id}.`);
+    }
+    const edited = feeds.filter((feed) => !("revision" in feed) || Object.keys(feed.revision).length > 0);
+    const incomplete = this.#bookedFeeds.flatMap((feed, index) =>
+      feed.health !== "ok" || feed.left_behind.length > 0 ? [feeds[index]] : [],
+    );
+    if (edited.length + incomplete.length === 0) {
+      throw new Error("These values are already booked.");
+    }
+    return edited.length > 0 ? edited : incomplete;
+  }
+
+  /** @param {FeedRow} row */
+  #readNewFeed(row) {
+    const startMs = Date.parse(getInput("start").value);
+    const durationS = parseDurationS(getInput("minutes").value);
+    // A feed that joins a running match starts now, and ends with the match.
+    const elapsedS = this.#bookedFeeds.length > 0 ? Math.max(0, Math.floor((Date.now() - startMs) / 1000)) : 0;
+    const matchName = getInput("match-name").value.trim();
+    return {
+      feed_id: row.id.value.trim() || row.id.placeholder,
+      source: row.source.value.trim(),
+      destination: row.destination.value.trim(),
+      mbps: parseMbps(row.gbps.value),
+      backup: row.backup.checked,
+      start: elapsedS > 0 || Number.isNaN(startMs) ? undefined : new Date(startMs),
+      duration_s: Math.max(0, durationS - elapsedS),
+      labels: { ...this.#readLabels(), ...(matchName && { match: matchName }) },
+      max_price_micros: parseMicros(getInput("max-price").value),
+      reroute_percent: parsePercent(getInput("reroute-percent").value),
+    };
+  }
+
+  #readLabels() {
+    // A stored value may contain the separator, so text that was not edited is not split again.
+    return parseLabels(
+      isEdited(getInput("labels")) ? getInput("labels").value.split(/,(?=[^,]*:)/) : this.#sharedLabels,
+    );
+  }
+
+  /**
+   * The revision has only the edited fields, so the origin keeps everything else.
+   * @param {FeedRow} row
+   * @param {Feed} feed
+   */
+  #readRevision(row, feed) {
+    const [start, minutes, labels, maxPrice, percent] = [
+      "start",
+      "minutes",
+      "labels",
+      "max-price",
+      "reroute-percent",
+    ].map(getInput);
+    const [firstStartMs, firstEndMs] = [this.#bookedFeeds[0].start, this.#bookedFeeds[0].end].map(Date.parse);
+    const shiftMs = isEdited(start) ? Date.parse(start.value) - firstStartMs : 0;
+    const extraMs = isEdited(minutes) ? 1000 * parseDurationS(minutes.value) - (firstEndMs - firstStartMs) : 0;
+    const ownLabels = Object.entries(feed.labels).filter((label) => !this.#sharedLabels.includes(label.join(":")));
+    const revision = {
+      ...(shiftMs !== 0 && { start: new Date(Date.parse(feed.start) + shiftMs) }),
+      ...(extraMs !== 0 && { end: new Date(Date.parse(feed.end) + shiftMs + extraMs) }),
+      ...(isEdited(row.source) && { source: row.source.value.trim() }),
+      ...(isEdited(row.destination) && { destination: row.destination.value.trim() }),
+      ...(isEdited(row.gbps) && { mbps: parseMbps(row.gbps.value) }),
+      ...(isEdited(row.backup) && { backup: row.backup.checked }),
+      ...(isEdited(labels) && { labels: { ...Object.fromEntries(ownLabels), ...this.#readLabels() } }),
+      ...(isEdited(maxPrice) && { max_price_micros: parseMicros(maxPrice.value) }),
+      ...(isEdited(percent) && { reroute_percent: parsePercent(percent.value) }),
+    };
+    return { origin: feed.origin, feed_id: feed.feed_id, revision };
+  }
+}

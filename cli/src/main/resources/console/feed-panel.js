@@ -1,0 +1,146 @@
+import { callApi } from "./api.js";
+import {
+  createBadge,
+  createButton,
+  createError,
+  createFields,
+  createHtml,
+  createPanelHeading,
+  createRow,
+  createWarnings,
+  updateChildren,
+} from "./dom.js";
+import { createActions } from "./feed-actions.js";
+import { formatDisruption, formatGbps, formatInterval, formatMoney, formatRefusal, listUserLabels } from "./format.js";
+
+/**
+ * @param {App} app
+ * @param {Reservation} reservation
+ */
+function createHopList(app, { hops, path, refusal, credit_micros_by_domain: credits }) {
+  const { currency } = app.context.directory;
+  const items = hops.map((hop, index) => {
+    const refused = hop.decision === "refuse";
+    const link = path[index];
+    const carrier = createHtml(
+      "span",
+      {},
+      createButton(hop.domain, () => app.showDomain(hop.domain)),
+      " ",
+      createBadge(hop.decision),
+    );
+    const via = createHtml(
+      "small",
+      { class: "muted" },
+      ...(link && !refused ? ["over ", createButton(link, () => app.showLink(link))] : []),
+    );
+    const credit = credits ? `credit ${formatMoney(credits[hop.domain], currency)}` : "";
+    return createHtml(
+      "li",
+      { class: hop.decision },
+      createRow(carrier, formatMoney(hop.charge_micros, currency)),
+      createRow(via, createHtml("small", { class: "muted" }, credit)),
+      refused && refusal ? createError(formatRefusal(refusal)) : "",
+    );
+  });
+  return createHtml("ol", { class: "hops" }, ...items);
+}
+
+/**
+ * @param {App} app
+ * @param {Reservation} reservation
+ */
+function renderReservation(app, reservation) {
+  const { request_id, role = "request", source, destination, mbps, refusal, hops } = reservation;
+  return createHtml(
+    "div",
+    { class: "reservation" },
+    createRow(createHtml("h3", {}, role), createBadge(reservation.state ?? reservation.outcome)),
+    createHtml("small", { class: "muted" }, `${request_id}: ${source} → ${destination}, ${formatGbps(mbps)}`),
+    createHtml("small", { class: "muted" }, formatInterval(reservation)),
+    ...reservation.disruptions.map((disruption) => createError(formatDisruption(disruption))),
+    refusal && !hops.some((hop) => hop.decision === "refuse") ? createError(formatRefusal(refusal)) : "",
+    createHopList(app, reservation),
+    ...reservation.earlier_refusals.map((earlier) =>
+      createHtml("small", { class: "muted" }, `Routed around ${formatRefusal(earlier)}`),
+    ),
+  );
+}
+
+/**
+ * @param {App} app
+ * @param {FeedDetails} details
+ */
+function renderFeed(app, { summary, feed }) {
+  const { currency } = app.context.directory;
+  const labelButtons = listUserLabels(summary.labels).map((label) => createButton(label, () => app.showLabel(label)));
+  const advice = "If another path costs more, raise the reroute allowance with Change.";
+  const warnings = [
+    summary.status === "impaired" && `This feed has no working path. ${advice}`,
+    summary.status === "unprotected" && `This feed has no working backup on a diverse path. ${advice}`,
+    feed?.left_behind.length &&
+      `Booked and charged, but not matching this feed: ${feed.left_behind.join(", ")}. Change replaces them.`,
+  ];
+  return [
+    ...createWarnings(warnings),
+    createFields({
+      Status: createBadge(summary.status),
+      Sites: `${summary.source} → ${summary.destination}`,
+      Bandwidth: formatGbps(summary.mbps),
+      Time: formatInterval(summary),
+      Labels: labelButtons.length > 0 ? createHtml("div", { class: "references" }, ...labelButtons) : "",
+      Schedule: summary.labels["book.schedule"],
+      "Price limit": formatMoney(feed?.max_price_micros, currency),
+      "Reroute allowance": feed?.reroute_percent === undefined ? "" : `${feed.reroute_percent}%`,
+      "Cost after credits": formatMoney(summary.net_micros, currency),
+    }),
+  ];
+}
+
+/**
+ * Shows a feed and the reservations that carry it, with each carrier's decision and charge.
+ * @param {App} app
+ * @param {string} origin
+ * @param {string} feedId
+ * @param {string} [notice] see `createActions`
+ * @returns {Panel}
+ */
+export function createFeedPanel(app, origin, feedId, notice) {
+  const content = createHtml("div", { class: "stack" }, createHtml("p", { class: "muted" }, `Waiting for ${origin}…`));
+  const actions = createActions(app, (text) => app.showFeed(origin, feedId, text), notice);
+
+  /** @param {FeedDetails | Error} details */
+  function renderDetails(details) {
+    if (details instanceof Error) {
+      updateChildren(content, [createError(details)]);
+      actions.update([]);
+      app.highlight();
+      return;
+    }
+    const booked = details.feed?.reservations ?? [];
+    const reservations = booked.concat(details.reservation ?? []);
+    const drawn = details.feed ? booked : reservations;
+    updateChildren(content, [
+      ...renderFeed(app, details),
+      ...reservations.map((reservation) => renderReservation(app, reservation)),
+    ]);
+    actions.update([details.summary]);
+    app.highlight({
+      domains: drawn.flatMap(({ hops }) => hops.map((hop) => hop.domain)),
+      links: drawn.flatMap(({ path }) => path),
+      route: true,
+      refusal: details.reservation?.refusal,
+    });
+  }
+
+  app.highlight();
+  return {
+    elements: [createPanelHeading(app, feedId), ...actions.elements, content],
+    async update() {
+      const details = await callApi("get", { origin, feed_id: feedId }).catch((failure) => failure);
+      if (content.isConnected) {
+        renderDetails(details);
+      }
+    },
+  };
+}
