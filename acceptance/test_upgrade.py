@@ -100,7 +100,12 @@ class UpgradeTest(unittest.TestCase):
     def assert_further_bookings(self):
         for prefix, day in (("stored", 1), ("logged", 4)):
             self.assert_refused(f"{prefix}-over", create_body(day, 1001), reason="capacity", link="middle-south")
-            self.assert_refused(f"{prefix}-window", create_body(day + 2, 501), reason="capacity", link="north-middle")
+            self.assert_refused(
+                f"{prefix}-window",
+                create_body(day + 2, 501, path=["north-middle", "middle-south"]),
+                reason="capacity",
+                link="north-middle",
+            )
             self.assert_call(201, "PUT", f"{prefix}-rest", create_body(day, 1000))
             self.assert_call(200, "DELETE", f"{prefix}-second", customer="rival")
             again = self.assert_call(201, "PUT", f"{prefix}-again", create_body(day, 8000))
