@@ -105,7 +105,9 @@ final class HoldHandler {
 
     /** Returns the offers that it has sent. */
     OfferList sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
-        OfferList vote = hold.getOffer().createVote(signer.computeMac(hold, downstreamOffers), downstreamOffers);
+        // The origin's vote never leaves the domain.
+        long mac = local.isOrigin() ? 0 : signer.computeMac(hold, downstreamOffers);
+        OfferList vote = hold.getOffer().createVote(mac, downstreamOffers);
         sender.sendUpstream(local, local.createPlainSignal(Signal.Type.HELD, vote, ReceiptList.EMPTY));
         return vote;
     }

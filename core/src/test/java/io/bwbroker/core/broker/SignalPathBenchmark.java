@@ -127,6 +127,9 @@ public final class SignalPathBenchmark {
 
         @Override
         public void delete(ByteString key) {}
+
+        @Override
+        public void deferWrites(Runnable writer) {}
     }
 
     private final class Leader extends SimulatedEnvironment {
@@ -177,22 +180,22 @@ public final class SignalPathBenchmark {
 
         void measureWakeUp() throws IOException {
             allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
-            elapsedNs -= System.nanoTime();
+            elapsedNs -= THREADS.getCurrentThreadCpuTime();
             if (domainId.equals("c")) {
                 runTransitWakeUp();
             } else {
                 runWakeUp();
             }
-            elapsedNs += System.nanoTime();
+            elapsedNs += THREADS.getCurrentThreadCpuTime();
             allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
         }
 
         void measureFollower() {
             byte[] entry = entries.remove();
             loggedBytes += entry.length;
-            followerNs -= System.nanoTime();
+            followerNs -= THREADS.getCurrentThreadCpuTime();
             follower.applyEntry(entry);
-            followerNs += System.nanoTime();
+            followerNs += THREADS.getCurrentThreadCpuTime();
         }
 
         /** Names the middle domain in a profile. */
