@@ -63,6 +63,7 @@ public record FlatBuffer(byte[] array) {
     }
 
     /** Only the generated {@code wrap...} accessors of byte fields call it, and no codec uses those. */
+    @SuppressWarnings("DoNotCallSuggester")
     void wrap(FlatBuffer source, int index, int length) {
         throw new UnsupportedOperationException("a FlatBuffer has no views");
     }
