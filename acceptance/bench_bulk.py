@@ -45,7 +45,9 @@ class BulkBenchmark:
         self.origin, self.transit = cluster.domains["a"], cluster.domains["b"]
         for booked_count in range(0, feed_count, 100_000):
             preload_count = min(100_000, feed_count - booked_count)
-            result = cluster.run_command("bench", "--preload", preload_count, "--rate", 1, "--duration", 1)
+            result = cluster.run_command(
+                "bench", "--customer", "jelvane", "--preload", preload_count, "--rate", 1, "--duration", 1
+            )
             assert result.returncode == 0, result.stdout
         self.live_ids = {line["reservation_id"] for line in self.transit.read_listing("allocations")}
         self.event_seq = 0

@@ -128,6 +128,7 @@ class FaultTestCase(unittest.TestCase):
     def run_workload(self) -> Iterator[None]:
         """The body of the `with` statement injects faults and ends them."""
         record = self.cluster.record
+        record.stopped_domain_ids.update(self.cluster.domains)
         self.cluster.keep_directory = True
         with self.workload.run_clients():
             self.workload.wait_for_confirmations(40)

@@ -24,7 +24,10 @@ def compute_duration_s(reservation: Json) -> int:
 
 
 def check_winners(record: Record) -> Iterator[str]:
-    """A reservation has at most one confirmed replacement, and is released and names it from the moment of that 201."""
+    """A reservation has at most one confirmed replacement, and is released and names it from the moment of that 201.
+
+    It may be releasing instead if one of its carriers was unreachable.
+    """
     winners = defaultdict(list)
     for reservation in list_by_outcome(record, "confirmed"):
         winners[get_related_id(reservation, "replaces")].append(reservation["reservation_id"])
@@ -37,7 +40,9 @@ def check_winners(record: Record) -> Iterator[str]:
         for winner_id in winners[call.reservation_id]:
             document = call.response or {}
             if "outcome" in document and call.sent_s > confirmed_s[winner_id]:
-                if document["state"] != "released" or get_related_id(document, "replaced_by") != winner_id:
+                has_stopped = any(hop["domain"] in record.stopped_domain_ids for hop in document["hops"])
+                states = ("released", "releasing") if has_stopped else ("released",)
+                if document["state"] not in states or get_related_id(document, "replaced_by") != winner_id:
                     yield f"{call.reservation_id} was not released after the confirmation of {winner_id}: {call}"
 
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from acceptance.promises import LIVE_STATES, find_request_times, get_related_id, is_reroute, list_by_outcome
-from acceptance.record import Record
+from acceptance.record import Record, is_in_progress
 from acceptance.topology import Json, list_links
 
 # By domain ID and customer, which is empty for the operator's feed.
@@ -21,7 +21,7 @@ def check_reports(record: Record) -> Iterator[str]:
         if reroute["refusal"]["reason"] not in ("timeout", "unreachable")
     }
     for reservation_id, reservation in record.reservations.items():
-        if reservation["outcome"] == "pending" or reservation.get("state") == "releasing":
+        if is_in_progress(reservation):
             yield f"{reservation_id} is in progress"
         if reservation.get("state") in LIVE_STATES:
             outages = [outage for outage in record.outages if outage.affects(reservation)]

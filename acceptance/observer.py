@@ -5,7 +5,7 @@ import time
 from acceptance.api import RETRYABLE_STATUSES, DomainClient
 from acceptance.cluster import Cluster
 from acceptance.promises import HOLD_RELEASE_LIMIT_S
-from acceptance.record import Record, Sample
+from acceptance.record import Record, Sample, is_in_progress
 from acceptance.times import wait_until
 from acceptance.topology import CUSTOMERS
 
@@ -60,10 +60,7 @@ def complete_record(cluster: Cluster) -> None:
 
     def poll_reservations() -> bool:
         read_reservations(cluster)
-        return not any(
-            reservation["outcome"] == "pending" or reservation.get("state") == "releasing"
-            for reservation in record.reservations.values()
-        )
+        return not any(is_in_progress(reservation) for reservation in record.reservations.values())
 
     wait_until("no reservation is pending or releasing", poll_reservations, timeout_s=30)
     for domain in cluster.domains.values():

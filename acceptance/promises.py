@@ -101,10 +101,14 @@ def list_overlaps(record: Record, allocations: list[Json], holds: list[Json]) ->
     """
     members_by_group = collect_groups(record)
     changes: list[tuple[set[str], list[Json]]] = []
-    for hold in holds:
+    allocated_ids = {allocation["reservation_id"] for allocation in allocations}
+    # A committed replacement shares its load until the old reservation is released.
+    for hold in holds + allocations:
         reservation = record.reservations.get(hold["reservation_id"], {})
         members = members_by_group.get(get_related_id(reservation, "group_id") or "", [reservation])
         old_ids, change_holds = collect_replaced_ids(members), [hold]
+        if old_ids.isdisjoint(allocated_ids):
+            continue
         for other in [change for change in changes if change[0] & old_ids]:
             changes.remove(other)
             old_ids, change_holds = old_ids | other[0], change_holds + other[1]

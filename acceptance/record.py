@@ -59,6 +59,8 @@ class Record:
     outages: list[Outage] = field(default_factory=list)
     termination_sent_s: dict[str, float] = field(default_factory=dict)
     """By reservation ID."""
+    stopped_domain_ids: set[str] = field(default_factory=set)
+    """The domains that may have been unreachable."""
     reachable_since_s: float = 0
     """When every domain had answered again after the last fault."""
     reservations: dict[str, Json] = field(default_factory=dict)
@@ -67,3 +69,8 @@ class Record:
     """The final operator listings, by domain ID and listing name."""
     listing_epoch_s: float = 0
     """The wall clock after the final listings were read."""
+
+
+def is_in_progress(reservation: Json) -> bool:
+    is_pending = reservation["outcome"] == "pending" and not reservation.get("written_off")
+    return is_pending or reservation.get("state") == "releasing"

@@ -47,6 +47,8 @@ class ChangeAroundDeadCarrierTest(DeadCarrierTestCase):
     def test_replacement_and_reroute_are_confirmed_and_can_be_changed(self):
         replaced = self.assert_confirmed(path=DEAD_PATH)
         rerouted = self.assert_confirmed(offset_s=5 * HOUR_S, path=DEAD_PATH)
+        other_ids = self.list_request_ids("z", "allocations") - {replaced["request_id"], rerouted["request_id"]}
+        self.cluster.record.stopped_domain_ids.add("dead")
         signal_nodes(self.cluster.list_nodes("dead"), SIGKILL)
         try:
             self.assert_call(201, "PUT", "new", {"replaces": replaced["request_id"], "path": LIVE_PATH})
@@ -59,7 +61,8 @@ class ChangeAroundDeadCarrierTest(DeadCarrierTestCase):
             )
             self.assertEqual(self.assert_call(200, "GET", reroute_id)["outcome"], "confirmed")
             wait_until(
-                "z keeps only the new ones", lambda: self.list_request_ids("z", "allocations") == {"new", reroute_id}
+                "z keeps only the new ones",
+                lambda: self.list_request_ids("z", "allocations") == {"new", reroute_id, *other_ids},
             )
         finally:
             start_processes(self.cluster.list_nodes("dead"))

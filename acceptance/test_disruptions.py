@@ -193,7 +193,7 @@ class WriteOffTest(DisruptionTestCase):
         self.assert_confirmed(duration_s=2 * HOUR_S, **reverse)
 
         start_processes(self.cluster.list_nodes("a"))
-        self.assertEqual(self.origin.call_until_final("PUT", request_id, body).body["outcome"], "refused")
+        self.assert_problem(self.origin.call_until_final("PUT", request_id, body), 410)
         self.wait_for_state(feed, "released")
         self.assertEqual({link["id"]: link["peak_total_mbps"] for link in b.read_listing("links")}["z-b"], 12_000)
         self.run_command("audit")

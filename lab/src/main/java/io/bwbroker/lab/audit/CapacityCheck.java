@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks one domain's links against its own allocations, holds and reported peaks. */
 final class CapacityCheck {
@@ -29,7 +30,10 @@ final class CapacityCheck {
             // The listings are separate reads. Only an allocation that is listed both before and after the others
             // certainly existed together with them.
             Set<Allocation> laterAllocations = new HashSet<>(domain.listAllocations());
-            replaced.readOrigins(holds.stream().map(Hold::reservationId).collect(Collectors.toSet()));
+            replaced.readOrigins(Stream.concat(
+                            holds.stream().map(Hold::reservationId),
+                            allocations.stream().map(Allocation::reservationId))
+                    .collect(Collectors.toSet()));
             violations = sweepLinks(
                     links,
                     allocations.stream().filter(laterAllocations::contains).toList(),

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Learns from the origins which allocations a hold replaces, by itself or with its group. A link counts the larger of the two sums. */
@@ -39,7 +40,12 @@ final class ReplacedLoads {
     /** Returns, as negative loads, what the {@code holds} of one link share with its {@code allocations}. */
     List<Load> listOverlaps(Collection<Load> allocations, Collection<Load> holds) {
         List<Load> overlaps = new ArrayList<>();
-        for (Change change : listChanges(holds)) {
+        Set<String> allocatedIds = allocations.stream().map(Load::reservationId).collect(Collectors.toSet());
+        // A committed replacement shares its load until the old reservation is released.
+        Stream<Load> committed = allocations.stream()
+                .filter(load -> !Collections.disjoint(allocatedIds, replacedIdsByHoldId.get(load.reservationId())));
+        for (Change change :
+                listChanges(Stream.concat(holds.stream(), committed).toList())) {
             List<Load> replaced = allocations.stream()
                     .filter(allocation -> change.replacedIds.contains(allocation.reservationId()))
                     .toList();
