@@ -27,6 +27,7 @@ import io.bwbroker.core.origin.FeedHandler;
 import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.origin.PendingCalls;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.recovery.NeighbourSessions;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.Participant;
@@ -54,8 +55,6 @@ import io.bwbroker.proto.WriteOffResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,8 +87,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private final KeyValueStore store;
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
-    private final Set<String> heardNeighbours = new TreeSet<>();
-    private final Set<String> connectedNeighbours = new TreeSet<>();
+
+    private NeighbourSessions sessions = new NeighbourSessions();
     private DomainState state;
     private @Nullable Leadership leadership;
     /** The first term in which this process has led, or has followed a running leader. */
@@ -143,8 +142,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         // A domain's first leader has nothing to lose.
         boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
         onLeaderObserved(term);
-        connectedNeighbours.clear();
-        heardNeighbours.clear();
+        sessions = new NeighbourSessions();
         startHandlers(log, verified);
     }
 
@@ -157,7 +155,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private void restartHandlers() {
         Leadership previous = Objects.requireNonNull(leadership, "not the leader");
         startHandlers(previous.log, /* verified= */ true);
-        List.copyOf(connectedNeighbours).forEach(this::onNeighbourConnected);
+        sessions.listConnected().forEach(this::onNeighbourConnected);
         previous.calls.failAll();
     }
 
@@ -185,7 +183,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 clockGuard,
                 environment,
                 options,
-                heardNeighbours,
+                sessions,
                 originId -> Objects.requireNonNull(leadership).outages.repeatNotices(originId),
                 this::restartHandlers);
         Coordinator coordinator = guard.getCoordinator();
@@ -254,7 +252,6 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onNeighbourConnected(String neighbourId) {
-        connectedNeighbours.add(neighbourId);
         runAsLeader(leader -> {
             leader.guard.onNeighbourConnected(neighbourId);
             leader.participant.onNeighbourConnected(neighbourId);
@@ -264,7 +261,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onNeighbourDisconnected(String neighbourId) {
-        connectedNeighbours.remove(neighbourId);
+        runAsLeader(leader -> leader.guard.onNeighbourDisconnected(neighbourId));
         runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
     }
 
@@ -447,7 +444,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             Identifiers.checkName("neighbour", neighbourId);
-            if (connectedNeighbours.contains(neighbourId)) {
+            if (sessions.listConnected().contains(neighbourId)) {
                 throw new InvalidInputException(
                         Reply.Kind.CONFLICT,
                         "neighbour",

@@ -15,7 +15,6 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.NeighbourPosition;
 import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Leaves this domain's signed log position with every neighbour, and keeps theirs. A position that returns and is not part of
@@ -40,18 +39,18 @@ final class PositionExchange {
     private final BorderChannel channel;
     private final HashFunction mac;
     /** An announcement overwrites the previous one, so it goes only to the neighbours whose evidence was examined. */
-    private final Set<String> heardNeighbours;
+    private final NeighbourSessions sessions;
 
     private LogCounters announced;
     private boolean throttled;
 
     PositionExchange(
-            DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, Set<String> heardNeighbours) {
+            DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, NeighbourSessions sessions) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;
         this.channel = channel;
-        this.heardNeighbours = heardNeighbours;
+        this.sessions = sessions;
         mac = DerivedKey.LOG_POSITION.createMac(state.getHeader());
         announced = getPosition();
     }
@@ -111,12 +110,8 @@ final class PositionExchange {
 
     /** The caller has appended whatever follows from the neighbour's evidence. */
     void onEvidenceExamined(String neighbourId) {
-        heardNeighbours.add(neighbourId);
+        sessions.markHeard(neighbourId);
         sendPosition(List.of(neighbourId));
-    }
-
-    boolean hasHeardAll(Set<String> neighbourIds) {
-        return heardNeighbours.containsAll(neighbourIds);
     }
 
     /** Called after every entry. */
@@ -125,7 +120,7 @@ final class PositionExchange {
         if (header.getConfigVersion() != announced.getConfigVersion()
                 || (!throttled && header.getRecordCount() != announced.getRecordCount())) {
             announced = getPosition();
-            sendPosition(List.copyOf(heardNeighbours));
+            sendPosition(sessions.listHeard());
             if (!throttled) {
                 throttled = true;
                 scheduler.schedule(MIN_INTERVAL_MS, () -> {

@@ -5,6 +5,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
@@ -115,7 +116,7 @@ record RecordAdopter(
         Segment segment = existing != null
                 ? existing
                 : Segment.newBuilder()
-                        .setHold(adoption.getHold())
+                        .setHold(Projections.removeBorrowing(adoption.getHold()))
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllCommitReceipts(record.commitReceipts())
                         .build();

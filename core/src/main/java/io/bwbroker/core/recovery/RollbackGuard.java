@@ -16,9 +16,9 @@ import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecentSegments;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.core.state.WitnessTable;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
@@ -65,6 +65,7 @@ public final class RollbackGuard implements SignalFilter {
     private final RecoveredReplacements replacements;
     private final RecoveredGroups groups;
     private final RecordAdopter adopter;
+    private final NeighbourSessions sessions;
     private final StartupGate gate;
     private final PositionExchange positions;
     private final RecoveryGossip gossip;
@@ -76,9 +77,11 @@ public final class RollbackGuard implements SignalFilter {
     private List<Object> announcedProgress;
     /** From then on every open reservation has its operation, which customers' calls rely on. */
     private boolean operationsStarted;
+    /** Whether a neighbour that lacks nothing has sent evidence that shows no loss. */
+    private boolean vouched;
 
     /**
-     * @param heardNeighbours those whose evidence has arrived during this leadership; the guard adds to it
+     * @param sessions shared by all guards of one leadership
      * @param recoveredOriginListener receives each origin that may have lost notices of outages
      * @param rollbackListener must replace all handlers of this leadership, this one included
      */
@@ -90,13 +93,14 @@ public final class RollbackGuard implements SignalFilter {
             ClockGuard clockGuard,
             BrokerEnvironment environment,
             BrokerOptions options,
-            Set<String> heardNeighbours,
+            NeighbourSessions sessions,
             Consumer<String> recoveredOriginListener,
             Runnable rollbackListener) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;
         this.environment = environment;
+        this.sessions = sessions;
         this.rollbackListener = rollbackListener;
         dropOwnHoldsIfSuspended();
         coordinator = new Coordinator(state, log, reader, scheduler, clockGuard, environment, options, this);
@@ -109,7 +113,7 @@ public final class RollbackGuard implements SignalFilter {
         adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
         gate = new StartupGate(log, scheduler);
-        positions = new PositionExchange(state, log, scheduler, channel, heardNeighbours);
+        positions = new PositionExchange(state, log, scheduler, channel, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredOriginListener);
         recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
         scanResponder =
@@ -247,8 +251,14 @@ public final class RollbackGuard implements SignalFilter {
 
     /** Must precede every signal of a session, so that the neighbour has the evidence before it votes. */
     public void onNeighbourConnected(String neighbourId) {
+        sessions.setConnected(neighbourId, true);
         sendEvidence(neighbourId);
         gossip.onNeighbourConnected(neighbourId);
+    }
+
+    public void onNeighbourDisconnected(String neighbourId) {
+        sessions.setConnected(neighbourId, false);
+        openGateIfVouched();
     }
 
     private void sendEvidence(String neighbourId) {
@@ -256,7 +266,7 @@ public final class RollbackGuard implements SignalFilter {
                 .setIncomplete(recovery.isCollecting())
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = MAX_EVIDENCE_BYTES;
-        for (Segment segment : state.getWitnesses().listSegments(neighbourId)) {
+        for (Segment segment : state.getRecentSegments().listSegments(neighbourId)) {
             BorderRecord record = records.createRecord(segment, neighbourId);
             if (record.getSerializedSize() <= freeBytes) {
                 freeBytes -= record.getSerializedSize();
@@ -419,14 +429,20 @@ public final class RollbackGuard implements SignalFilter {
         if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
             return;
         }
-        for (int i = 0; i < Math.min(evidence.getRecordsCount(), WitnessTable.MAX_SEGMENT_COUNT); i++) {
+        for (int i = 0; i < Math.min(evidence.getRecordsCount(), RecentSegments.MAX_SEGMENT_COUNT); i++) {
             if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
                 return;
             }
         }
         positions.onEvidenceExamined(neighbourId);
-        // Neighbours that all recover wait for this domain, and there is nobody else to ask.
-        if (gate.isClosed() && (!evidence.getIncomplete() || positions.hasHeardAll(recovery.getNeighbours()))) {
+        vouched |= !evidence.getIncomplete();
+        openGateIfVouched();
+    }
+
+    /** The evidence of an open session is on its way. Neighbours that all recover wait for this domain, and leave nobody to ask. */
+    private void openGateIfVouched() {
+        if (gate.isClosed()
+                && sessions.listHeard().containsAll(vouched ? sessions.listConnected() : recovery.getNeighbours())) {
             openGate();
         }
     }

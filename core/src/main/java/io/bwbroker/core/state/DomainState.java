@@ -36,7 +36,7 @@ public final class DomainState {
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final Ledger ledger;
     private final LoadTable loads;
-    private final WitnessTable witnesses;
+    private final RecentSegments recentSegments;
     private final OpenReservations openReservations;
     private final RecordApplier applier;
     private ActiveConfig config;
@@ -49,13 +49,13 @@ public final class DomainState {
         this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
         this.loads = new LoadTable(ledger);
         this.openReservations = new OpenReservations(store);
-        this.witnesses = new WitnessTable(store);
+        this.recentSegments = new RecentSegments(store);
         this.applier = new RecordApplier(
                 this,
                 header,
                 loads,
-                new LedgerWriter(header, witnesses, events),
-                witnesses,
+                new LedgerWriter(header, recentSegments, events),
+                recentSegments,
                 openReservations,
                 events,
                 new RecoveryApplier(header, loads.links));
@@ -70,7 +70,7 @@ public final class DomainState {
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
             loads.links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
-            witnesses.load();
+            recentSegments.load();
             openReservations.load();
             events.load(store);
             configListener.accept(storedConfig);
@@ -97,8 +97,8 @@ public final class DomainState {
         return events;
     }
 
-    public WitnessTable getWitnesses() {
-        return witnesses;
+    public RecentSegments getRecentSegments() {
+        return recentSegments;
     }
 
     /** Returns null unless the domain is suspended, or has yet to recover from a neighbour. */

@@ -13,7 +13,7 @@ import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.StateHeader;
 
 /** Appends the permanent records of a domain, and counts them in {@code header}. */
-record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses, EventTable events) {
+record LedgerWriter(StateHeader.Builder header, RecentSegments recentSegments, EventTable events) {
     void appendHold(LoggedHold hold, Transaction transaction) {
         header.setDecisionCount(checkNextSeq("decision", hold.getSeq(), header.getDecisionCount()));
         transaction.addLedgerChange(new LedgerChange.Held(hold));
@@ -36,12 +36,12 @@ record LedgerWriter(StateHeader.Builder header, WitnessTable witnesses, EventTab
                 header.getChargeCount(),
                 events.advanceDomainFeed(header, transaction),
                 transaction.getTimeMs()));
-        witnesses.addCommit(logged, commitRecord, transaction);
+        recentSegments.addCommit(logged, commitRecord, transaction);
     }
 
     void appendCredit(ReleaseRecord release, Transaction transaction) {
         LedgerEntry credit = release.getCredit();
-        witnesses.addCredit(release.getSegment(), transaction);
+        recentSegments.addCredit(release.getSegment(), transaction);
         header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
         transaction.insert(Table.CREDIT.createKey(credit.getSeq()), credit);
     }

@@ -28,7 +28,7 @@ record RecordApplier(
         StateHeader.Builder header,
         LoadTable loads,
         LedgerWriter ledger,
-        WitnessTable witnesses,
+        RecentSegments recentSegments,
         OpenReservations openReservations,
         EventTable events,
         RecoveryApplier recovery) {
@@ -191,7 +191,7 @@ record RecordApplier(
         if (!release.getSegment().getAllocationFreed()) {
             freeAllocation(hold, transaction);
         }
-        witnesses.addRelease(release.getSegment(), transaction);
+        recentSegments.addRelease(release.getSegment(), transaction);
         if (release.hasCredit()) {
             ledger.appendCredit(release, transaction);
         } else {
@@ -215,7 +215,7 @@ record RecordApplier(
     }
 
     private void applyLateReceipts(Segment segment, Transaction transaction) {
-        witnesses.addRelease(segment, transaction);
+        recentSegments.addRelease(segment, transaction);
         transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
     }
 

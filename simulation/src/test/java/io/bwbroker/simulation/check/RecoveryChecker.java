@@ -170,7 +170,11 @@ public final class RecoveryChecker implements Observer {
                     federation.trace(
                             "%s answers %s: %s", node, id, reply.toString().replaceAll("\\s+", " "));
                     if (reply instanceof Reply.Success<Reservation>(Reservation reservation)) {
-                        recordAnswer(id, earlier, reservation);
+                        // A release that times out shows the reroute that it waits for.
+                        String answeredId = reservation.getRequest().getReroute()
+                                ? CheckedClient.getReservationId(originId, reservation.getRequestId())
+                                : id;
+                        recordAnswer(answeredId, answeredId.equals(id) ? earlier : null, reservation);
                     }
                     callback.accept(reply);
                 }));

@@ -34,7 +34,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     private final Set<ByteString> prefetchedKeys = new HashSet<>();
     private List<Write> entryWrites;
 
-    /** The last value of each of the keys of the ledger and the witnesses, because a replica may write a checkpoint in the middle of an entry too. */
+    /** The last value of each of the keys of the ledger and the recent segments, because a replica may write a checkpoint in the middle of an entry too. */
     private final Map<ByteString, Write> ledgerWrites = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
     private final List<Supplier<List<Write>>> entryEffects = new ArrayList<>();
@@ -138,7 +138,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
         Write write = new Write(key, EncodedMessage.decode(value));
         if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)
                 || Table.EVENT_CURSOR.containsKey(key)
-                || Table.WITNESS.containsKey(key)) {
+                || Table.RECENT_SEGMENT.containsKey(key)) {
             ledgerWrites.put(key, write);
         } else {
             entryWrites.add(write);

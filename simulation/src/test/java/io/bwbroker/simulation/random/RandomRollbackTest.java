@@ -163,7 +163,7 @@ class RandomRollbackTest {
                                 && !checker.wasConfirmed(request.originId, request.id))
                         .forEach(request -> checker.release(request.originId, request.parameters.getReplaces()));
             }
-            scheduler.runForMs(15_000);
+            scheduler.runForMs(extended ? 75_000 : 15_000);
         }
 
         private void interruptGroup(String originId) {

@@ -72,17 +72,20 @@ public final class Projections {
         Hold hold = RecordCodec.decodeHoldRecord(holdRecord).toHold();
         CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
         return Segment.newBuilder()
-                .setHold(hold.hasContext() ? removeBorrowing(hold) : hold)
+                .setHold(removeBorrowing(hold))
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
                 .addAllCommitReceipts(commit.getReceiptsList())
                 .build();
     }
 
     /** These fields matter only until the commit. */
-    private static Hold removeBorrowing(Hold hold) {
-        return hold.toBuilder()
-                .clearOverlaps()
-                .setContext(hold.getContext().toBuilder().clearSiblings().clearOriginReceipt())
-                .build();
+    public static Hold removeBorrowing(Hold hold) {
+        return !hold.hasContext()
+                ? hold
+                : hold.toBuilder()
+                        .clearOverlaps()
+                        .setContext(
+                                hold.getContext().toBuilder().clearSiblings().clearOriginReceipt())
+                        .build();
     }
 }

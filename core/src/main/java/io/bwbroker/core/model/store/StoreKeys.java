@@ -88,8 +88,8 @@ public final class StoreKeys {
         EPOCHS('Y'),
         /** {@code NeighbourPosition} by neighbour. */
         NEIGHBOUR_POSITION('Z'),
-        /** {@code Witness} by neighbour, kind and position in a ring. */
-        WITNESS('w');
+        /** {@code RecentSegment} by neighbour, kind and position in a ring. */
+        RECENT_SEGMENT('w');
 
         private final byte prefix;
 

@@ -5,10 +5,10 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.RecentSegment;
+import io.bwbroker.proto.RecentSegment.Kind;
+import io.bwbroker.proto.RecentSegmentOrBuilder;
 import io.bwbroker.proto.Segment;
-import io.bwbroker.proto.Witness;
-import io.bwbroker.proto.Witness.Kind;
-import io.bwbroker.proto.WitnessOrBuilder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * so a neighbour that knows the last one of each kind knows all. The others cover a signal that was queued or repeated.
  * The rings have only durable segments, and reach the store at its checkpoints.
  */
-public final class WitnessTable {
+public final class RecentSegments {
     private static final int KIND_COUNT = Kind.values().length - 1;
     private static final int RING_SIZE = 4;
     public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
@@ -35,10 +35,10 @@ public final class WitnessTable {
             this(segment.getHold().getDecision().getSeq(), segment, ByteString.EMPTY, ByteString.EMPTY);
         }
 
-        Witness.Builder toWitness() {
+        RecentSegment.Builder toRecentSegment() {
             return segment != null
-                    ? Witness.newBuilder().setSegment(segment)
-                    : Witness.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
+                    ? RecentSegment.newBuilder().setSegment(segment)
+                    : RecentSegment.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
         }
     }
 
@@ -66,7 +66,7 @@ public final class WitnessTable {
     }
 
     /** Runs when its record is durable. */
-    private record Addition(WitnessTable table, Border border, int kind, Entry entry) implements Runnable {
+    private record Addition(RecentSegments table, Border border, int kind, Entry entry) implements Runnable {
         @Override
         public void run() {
             table.pendingAdditions.removeFirst();
@@ -83,7 +83,7 @@ public final class WitnessTable {
 
     private final Runnable checkpointWriter = this::writeRows;
 
-    WitnessTable(KeyValueStore store) {
+    RecentSegments(KeyValueStore store) {
         this.store = store;
     }
 
@@ -97,20 +97,21 @@ public final class WitnessTable {
             }
         }
         return Arrays.stream(border.entries)
-                .map(entry -> getSegment(entry.toWitness()))
+                .map(entry -> getSegment(entry.toRecentSegment()))
                 .filter(Segment::hasHold)
                 .toList();
     }
 
     void load() {
-        store.scan(Table.WITNESS.getFirstKey(), Table.WITNESS.getEndKey(), Witness.parser(), witness -> {
-            Border border = getBorder(witness.getNeighbour());
-            int kind = witness.getKindValue();
-            border.entries[getIndex(kind, witness.getSerial())] = new Entry(getSegment(witness));
-            border.lastSerials[kind] = Math.max(border.lastSerials[kind], witness.getSerial());
-            border.writtenSerials[kind] = border.lastSerials[kind];
-            return true;
-        });
+        store.scan(
+                Table.RECENT_SEGMENT.getFirstKey(), Table.RECENT_SEGMENT.getEndKey(), RecentSegment.parser(), row -> {
+                    Border border = getBorder(row.getNeighbour());
+                    int kind = row.getKindValue();
+                    border.entries[getIndex(kind, row.getSerial())] = new Entry(getSegment(row));
+                    border.lastSerials[kind] = Math.max(border.lastSerials[kind], row.getSerial());
+                    border.writtenSerials[kind] = border.lastSerials[kind];
+                    return true;
+                });
     }
 
     void addCommit(LoggedHold logged, ByteString commitRecord, Transaction transaction) {
@@ -144,10 +145,10 @@ public final class WitnessTable {
                         serial <= lastSerial;
                         serial++) {
                     store.put(
-                            Table.WITNESS.createKey(
+                            Table.RECENT_SEGMENT.createKey(
                                     ByteString.copyFromUtf8(neighbourId + '\0' + kind + serial % RING_SIZE)),
                             border.entries[getIndex(kind, serial)]
-                                    .toWitness()
+                                    .toRecentSegment()
                                     .setNeighbour(neighbourId)
                                     .setKindValue(kind)
                                     .setSerial(serial)
@@ -162,10 +163,10 @@ public final class WitnessTable {
         return bordersByNeighbour.computeIfAbsent(neighbourId, _ -> new Border());
     }
 
-    private static Segment getSegment(WitnessOrBuilder witness) {
-        return witness.getHoldRecord().isEmpty()
-                ? witness.getSegment()
-                : Projections.decodeSegment(witness.getHoldRecord(), witness.getCommitRecord());
+    private static Segment getSegment(RecentSegmentOrBuilder row) {
+        return row.getHoldRecord().isEmpty()
+                ? row.getSegment()
+                : Projections.decodeSegment(row.getHoldRecord(), row.getCommitRecord());
     }
 
     private static int getIndex(int kind, long serial) {

@@ -1,0 +1,31 @@
+package io.bwbroker.core.recovery;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The neighbours that have a session with this leader, and those whose evidence it has examined. */
+public final class NeighbourSessions {
+    private final Set<String> connectedIds = new TreeSet<>();
+    private final Set<String> heardIds = new TreeSet<>();
+
+    public List<String> listConnected() {
+        return List.copyOf(connectedIds);
+    }
+
+    void setConnected(String neighbourId, boolean connected) {
+        if (connected) {
+            connectedIds.add(neighbourId);
+        } else {
+            connectedIds.remove(neighbourId);
+        }
+    }
+
+    void markHeard(String neighbourId) {
+        heardIds.add(neighbourId);
+    }
+
+    List<String> listHeard() {
+        return List.copyOf(heardIds);
+    }
+}
