@@ -1,6 +1,6 @@
 """Impairs many labelled feeds that have no other route, kills the origin's leader, and ends the outage.
 
-A second customer books throughout. It fails on an error, a dead node or an unexpected election. Times are only reported.
+A second customer books throughout. It fails on an error, a dead node or a further election. Times are only reported.
 """
 
 import argparse

@@ -113,6 +113,13 @@ class UpgradeTest(unittest.TestCase):
             extension = self.assert_call(200, "GET", f"{prefix}-extension")
             later = self.assert_call(201, "PUT", f"{prefix}-later", {"extends": f"{prefix}-first", "duration_s": 60})
             self.assertEqual(later["start"], extension["end"])
+            origin = self.domains["north"]
+            feed = origin.send_request("GET", f"/v1/feeds/{prefix}-extension", origin.customer_tokens["jelvane"]).body
+            self.assertEqual((feed["feed_id"], feed["end"]), (f"{prefix}-first", later["end"]))
+            self.assertEqual(
+                [part["request_id"] for part in feed["reservations"]],
+                [f"{prefix}-{name}" for name in ("first", "extension", "later")],
+            )
         # The refund tiers of middle give half for a day's notice, and all for four days'.
         credits = {
             line["reservation_id"]: line["amount_micros"] for line in self.domains["middle"].read_listing("credits")

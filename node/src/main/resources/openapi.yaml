@@ -211,9 +211,6 @@ paths:
         "404":
           description: The customer has no such feed here.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
-        "410":
-          description: A write-off ended the request. Final.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -256,9 +253,6 @@ paths:
         "409":
           description: The request with this ID is pending or refused.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
-        "410":
-          description: A write-off ended the request. Final.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
         default: {$ref: "#/components/responses/Problem"}
@@ -277,9 +271,6 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}
         "404":
           description: The customer has no such feed here.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
-        "410":
-          description: A write-off ended the request. Final.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}

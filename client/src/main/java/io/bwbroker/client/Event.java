@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A change of one of a customer's reservations.
  *
  * @param type {@code confirmed}, {@code refused}, {@code released}, {@code replaced}, {@code impaired},
- *     {@code restored}, {@code unprotected} or {@code terminated}
+ *     {@code restored}, {@code unprotected}, {@code protected}, {@code revised} or {@code terminated}
  * @param cause {@code outage}, {@code outage_ended}, {@code reroute} or {@code termination}; null if the customer caused it
  * @param domain the carrier that declared the outage of {@code link}, or the termination
  */

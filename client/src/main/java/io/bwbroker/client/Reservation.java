@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
  * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
- * @param role {@code primary} or {@code backup}
+ * @param role "primary" or "backup"
  */
 public record Reservation(
         String reservationId,

@@ -51,6 +51,18 @@ class ClientTest {
     }
 
     @Test
+    void writeOffIsFinal() throws IOException {
+        MockNode node = startNode(createResponse(410, "{\"detail\": \"d2 was written off\"}"));
+        FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withMaxPriceMicros(null);
+
+        assertThatThrownBy(() -> createClient(node).reviseFeed("f", "r", revision))
+                .isInstanceOf(WrittenOffException.class)
+                .hasMessageContaining("d2 was written off");
+        assertThat(node.getCalls())
+                .containsOnly("PUT /v1/feeds/f/revisions/r {\"mbps\":1,\"clear\":[\"max_price_micros\"]}");
+    }
+
+    @Test
     void repeatsTheSameRequestUntilTheOutcomeIsFinal() throws IOException {
         MockNode node = startNode(
                 createResponse(202, "{}"),

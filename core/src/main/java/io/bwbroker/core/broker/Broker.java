@@ -1,4 +1,5 @@
 package io.bwbroker.core.broker;
+import io.bwbroker.proto.Document;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -195,11 +196,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new DisruptionRecorder(
                         state,
                         log,
-                        reader,
-                        scheduler,
-                        clockGuard,
-                        environment,
-                        coordinator,
+                        reader, clockGuard, coordinator,
                         guard::isOperating,
                         guard::isComplete),
                 guard::hasCollected);

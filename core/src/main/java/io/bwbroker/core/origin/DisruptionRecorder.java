@@ -3,13 +3,11 @@ package io.bwbroker.core.origin;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Reservation;
@@ -27,7 +25,7 @@ public final class DisruptionRecorder {
     private final LeaderLog log;
     private final StoreReader reader;
     private final ClockGuard clockGuard;
-    private final BrokerEnvironment environment;
+
     private final Coordinator coordinator;
     private final BooleanSupplier complete;
     private final Rerouter rerouter;
@@ -37,9 +35,7 @@ public final class DisruptionRecorder {
             DomainState state,
             LeaderLog log,
             StoreReader reader,
-            Scheduler scheduler,
             ClockGuard clockGuard,
-            BrokerEnvironment environment,
             Coordinator coordinator,
             BooleanSupplier operating,
             BooleanSupplier complete) {
@@ -47,7 +43,7 @@ public final class DisruptionRecorder {
         this.log = log;
         this.reader = reader;
         this.clockGuard = clockGuard;
-        this.environment = environment;
+
         this.coordinator = coordinator;
         this.complete = complete;
         this.rerouter = new Rerouter(reader, clockGuard, coordinator, operating);

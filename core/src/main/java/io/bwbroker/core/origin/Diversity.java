@@ -116,7 +116,7 @@ record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedId
             return true;
         }
         return Reservations.overlap(member, other)
-                && (named == null || isSameLeg(named, member) ? isBackupOf(member, other) : isSameLeg(named, other));
+                && ((named == null || isSameLeg(named, member)) ? isBackupOf(member, other) : isSameLeg(named, other));
     }
 
     private static boolean isBackupOf(Reservation backup, Reservation primary) {

@@ -3,6 +3,7 @@ package io.bwbroker.node.routes;
 import static io.bwbroker.node.http.Route.Access.CUSTOMER;
 
 import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.FeedRequests;
@@ -40,11 +41,27 @@ record FeedRoutes(String domain, BrokerService broker) {
 
     private void releaseFeed(ApiCall call) {
         String feedId = call.getParameter();
-        call.<FeedStatus>callBroker(callback -> broker.releaseFeed(getCustomer(call), feedId, callback), feed -> {
-            boolean complete = feed.getReservationsList().stream()
-                    .allMatch(member -> member.getPhase() == Reservation.Phase.RELEASED);
-            sendFeed(call, complete ? 200 : 202, feed);
-        });
+        call.<FeedStatus>callBroker(
+                callback -> broker.releaseFeed(getCustomer(call), feedId, callback),
+                feed -> {
+                    boolean complete = feed.getReservationsList().stream()
+                            .allMatch(member -> member.getPhase() == Reservation.Phase.RELEASED);
+                    sendFeed(call, complete ? 200 : 202, feed);
+                },
+                failure -> {
+                    if (failure.kind() != Reply.Kind.CONFLICT) {
+                        call.fail(failure);
+                        return;
+                    }
+                    call.<Reservation>callBroker(
+                            callback -> broker.getReservation(getCustomer(call), feedId, callback), request -> {
+                                if (request.getNeverConfirmed()) {
+                                    ReservationRoutes.sendWrittenOff(call);
+                                } else {
+                                    call.fail(failure);
+                                }
+                            });
+                });
     }
 
     private void getRefund(ApiCall call) {

@@ -40,6 +40,51 @@ class ReservationApiTest extends DomainFixture {
         client = domain.createClient(nodeIndex, version, CUSTOMER_TOKEN);
     }
 
+    /** The client checks each request and response against the OpenAPI document. */
+    @Test
+    void servesFeedsAsDocumented() {
+        client.reserve("m:1", addFields("\"reroute_percent\": 5")).expectJson(201);
+        String revision =
+                "{\"backup\": true, \"backup_mbps\": 1, \"labels\": {\"a\": \"b\"}, \"clear\": [\"reroute_percent\"]}";
+        JsonNode quote = client.send("POST", "/v1/feeds/m:1/quotes", revision).expectJson(200);
+        JsonNode result =
+                client.send("PUT", "/v1/feeds/m%3A1/revisions/r%3A1", revision).expectJson(201);
+
+        assertThat(result.get("cost_micros")).isEqualTo(quote.get("total_micros"));
+        assertThat(result.get("feed").has("reroute_percent")).isFalse();
+        assertThat(client.get("/v1/feeds/m:1:backup/revisions/r:1").expectJson(200))
+                .isEqualTo(result);
+        assertThat(client.get("/v1/feeds?label=a:b").expectJson(200).get("feeds"))
+                .containsExactly(result.get("feed"));
+        for (String path : List.of("m:1/revisions/", "m:1/revisions/r:1/x", "/revisions/r:1", "m:1/other/r:1")) {
+            client.get("/v1/feeds/" + path).expectJson(404);
+        }
+        String group = "{\"revisions\": [{\"feed_id\": \"m:1\", \"revision_id\": \"extra\", \"extend_s\": 60}]}";
+        assertThat(listValues(
+                        client.send("PUT", "/v1/groups/g", group)
+                                .expectJson(201)
+                                .get("reservations"),
+                        "request_id"))
+                .containsExactly("m:1:extra", "m:1:backup:extra");
+        client.send("PUT", "/v1/groups/other", group).expectJson(422);
+        JsonNode feed = client.get("/v1/feeds/m:1").expectJson(200);
+        assertThat(client.send("PUT", "/v1/feeds/m:1/revisions/extra", "{\"extend_s\": 60}")
+                        .expectJson(201)
+                        .get("feed"))
+                .isEqualTo(feed);
+        assertThat(listValues(client.get("/v1/events?after=0").expectJson(200).get("events"), "feed_id"))
+                .containsOnly("m:1");
+        long creditMicros = client.get("/v1/feeds/m:1/refund")
+                .expectJson(200)
+                .get("credit_micros")
+                .asLong();
+        assertThat(client.send("DELETE", "/v1/feeds/m:1", "")
+                        .expectJson(200)
+                        .get("net_micros")
+                        .asLong())
+                .isEqualTo(feed.get("net_micros").asLong() - creditMicros);
+    }
+
     @Test
     void confirmsAndRepeatsOutcome() {
         Result first = client.reserve("match%3A1", addFields("\"start\": \"2027-03-06t20:45:00.9+01:00\""));
@@ -48,7 +93,7 @@ class ReservationApiTest extends DomainFixture {
                  "state": "scheduled", "source": "stadium", "destination": "studio", "mbps": 6000,
                  "start": "2027-03-06T19:45:00Z", "end": "2027-03-06T20:45:00Z", "path": [],
                  "hops": [{"domain": "d01", "decision": "admit", "charge_micros": 11000000}],
-                 "total_micros": 11000000, "created_at": "2027-03-06T19:00:00Z"}""");
+                 "feed_id": "match:1", "role": "primary", "total_micros": 11000000, "created_at": "2027-03-06T19:00:00Z"}""");
         assertThat(first.expectJson(201)).isEqualTo(expected);
         assertThat(first.getHeader("Broker-Leader")).isEqualTo(domain.getUrl(0));
         assertThat(client.reserve("match:1", addFields("\"start\": \"2027-03-06T19:45:00Z\""))
@@ -109,8 +154,7 @@ class ReservationApiTest extends DomainFixture {
         assertThat(confirmed.get("path")).isEqualTo(parseJson("[\"l1\"]"));
         assertThat(listValues(confirmed.get("hops"), "charge_micros")).containsExactly("11000000", "4");
 
-        CompletableFuture<Result> release = client.sendAsync("DELETE", "/v1/reservations/far", "");
-        waitUntil(() -> domain.getOpenReservationCount(0) == 1);
+        CompletableFuture<Result> release = client.sendAsync("DELETE", "/v1/reservations/far", ""); waitUntil(() -> client.get("/v1/reservations/far").expectJson(200).get("state").asText().equals("releasing"));
         domain.advanceTimers(5_500);
         JsonNode releasing = release.join().expectJson(202);
         assertThat(releasing.get("state").asText()).isEqualTo("releasing");
