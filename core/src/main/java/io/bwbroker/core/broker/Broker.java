@@ -1,5 +1,4 @@
 package io.bwbroker.core.broker;
-import io.bwbroker.proto.Document;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -194,11 +193,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 scheduler,
                 environment,
                 new DisruptionRecorder(
-                        state,
-                        log,
-                        reader, clockGuard, coordinator,
-                        guard::isOperating,
-                        guard::isComplete),
+                        state, log, reader, clockGuard, coordinator, guard::isOperating, guard::isComplete),
                 guard::hasCollected);
         TerminationHandler terminations =
                 new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);

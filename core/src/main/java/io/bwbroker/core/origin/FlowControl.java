@@ -16,6 +16,7 @@ final class FlowControl {
     private final Scheduler scheduler;
     private final RequestQueue queue;
     private final RefusalBudget refusalBudget = new RefusalBudget();
+    private boolean congested;
 
     FlowControl(DomainState state, Scheduler scheduler, BrokerOptions options) {
         this.state = state;
@@ -24,7 +25,13 @@ final class FlowControl {
     }
 
     void setCredits(Map<List<String>, Integer> creditsByPrefix) {
+        congested = !creditsByPrefix.isEmpty();
         queue.setCredits(creditsByPrefix);
+    }
+
+    /** Returns whether a domain limits any route of this origin. */
+    boolean isCongested() {
+        return congested;
     }
 
     /**

@@ -38,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rerouter {
     private static final long PASS_INTERVAL_MS = 2000;
-    /** The feeds in progress. More would delay the customers' setups on the same paths; see journal/feeds.md. */
-    private static final int WINDOW_SIZE = 16;
+    /** The feeds in progress; see journal/feeds.md. */
+    private static final int WINDOW_SIZE = 64;
+    /** While a domain reports congestion, more would delay the customers' setups. */
+    private static final int CONGESTED_WINDOW_SIZE = 16;
     /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
     private static final String SHARE_ID = "";
 
@@ -74,11 +76,15 @@ final class Rerouter {
 
     /** Acts on a new outage of {@code feed} without waiting for the next pass. */
     void startReroute(FeedState feed) {
-        if (startTimesMs.size() < WINDOW_SIZE) {
+        if (startTimesMs.size() < getWindowSize()) {
             startFeed(feed);
         } else {
             sweep.start();
         }
+    }
+
+    private int getWindowSize() {
+        return coordinator.getFlowControl().isCongested() ? CONGESTED_WINDOW_SIZE : WINDOW_SIZE;
     }
 
     private void scheduleTick() {
@@ -133,7 +139,7 @@ final class Rerouter {
     }
 
     private void drainPage() {
-        while (!page.isEmpty() && startTimesMs.size() < WINDOW_SIZE) {
+        while (!page.isEmpty() && startTimesMs.size() < getWindowSize()) {
             FeedState feed = page.remove();
             if (page.isEmpty()) {
                 sweep.resume();

@@ -154,7 +154,12 @@ class ReservationApiTest extends DomainFixture {
         assertThat(confirmed.get("path")).isEqualTo(parseJson("[\"l1\"]"));
         assertThat(listValues(confirmed.get("hops"), "charge_micros")).containsExactly("11000000", "4");
 
-        CompletableFuture<Result> release = client.sendAsync("DELETE", "/v1/reservations/far", ""); waitUntil(() -> client.get("/v1/reservations/far").expectJson(200).get("state").asText().equals("releasing"));
+        CompletableFuture<Result> release = client.sendAsync("DELETE", "/v1/reservations/far", "");
+        waitUntil(() -> client.get("/v1/reservations/far")
+                .expectJson(200)
+                .get("state")
+                .asText()
+                .equals("releasing"));
         domain.advanceTimers(5_500);
         JsonNode releasing = release.join().expectJson(202);
         assertThat(releasing.get("state").asText()).isEqualTo("releasing");

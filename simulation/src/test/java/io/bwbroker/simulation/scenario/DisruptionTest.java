@@ -130,7 +130,7 @@ class DisruptionTest {
         assertThat(scenario.listSent("d0", "d1", Signal.Type.HOLD).stream()
                         .map(Signal::getAttempt)
                         .distinct())
-                .hasSize(feedCount + 16);
+                .hasSize(feedCount + 64);
 
         scenario.dropTypes();
         scenario.runForMs(2_000);
