@@ -69,7 +69,7 @@ final class EventFeeds {
     }
 
     private void sendEvents(String feed, Poll poll) {
-        reader.readHistory(
-                history -> history.listEvents(feed, poll.afterSeq, Limits.MAX_EVENT_COUNT), poll.call::succeed);
+        long afterSeq = poll.afterSeq;
+        reader.readHistory(history -> history.listEvents(feed, afterSeq, Limits.MAX_EVENT_COUNT), poll.call::succeed);
     }
 }

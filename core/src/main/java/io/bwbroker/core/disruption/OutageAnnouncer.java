@@ -1,5 +1,7 @@
 package io.bwbroker.core.disruption;
 
+import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.DomainState;
@@ -12,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Has the origins of the affected reservations told about outages and their withdrawals, in a few sweeps at a time. */
 final class OutageAnnouncer {
@@ -22,6 +23,7 @@ final class OutageAnnouncer {
     private static final int MAX_OUTAGES_PER_SWEEP = 16;
 
     /** An empty {@code originId} stands for every origin. */
+    @Immutable
     private record Task(Outage outage, String originId) {
         boolean concerns(Hold hold) {
             return Disruptions.isAffected(hold.getAllocation(), outage)
@@ -44,15 +46,21 @@ final class OutageAnnouncer {
 
         /** A hold that is there now may commit later, and no other can be placed. */
         private Sweep.PageReader<Hold> startPass() {
-            List<Task> all = tasks;
-            Predicate<Hold> filter = hold -> all.stream().anyMatch(task -> task.concerns(hold));
-            state.getHolds().getHolds().stream().filter(filter).toList().forEach(this::sendNotices);
+            ImmutableList<Task> all = ImmutableList.copyOf(tasks);
+            state.getHolds().getHolds().stream()
+                    .filter(hold -> concernsAny(all, hold))
+                    .toList()
+                    .forEach(this::sendNotices);
             long startS = all.stream()
                     .mapToLong(task -> task.outage.getStartS())
                     .min()
                     .orElseThrow();
             int maxCount = Math.ceilDiv(Sweep.PAGE_SIZE, all.size());
-            return (history, cursor) -> history.listLiveHolds(cursor, startS, filter, maxCount);
+            return (history, cursor) -> history.listLiveHolds(cursor, startS, hold -> concernsAny(all, hold), maxCount);
+        }
+
+        private static boolean concernsAny(List<Task> tasks, Hold hold) {
+            return tasks.stream().anyMatch(task -> task.concerns(hold));
         }
 
         private void sendNotices(Hold hold) {

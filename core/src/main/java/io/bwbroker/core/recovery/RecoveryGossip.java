@@ -1,11 +1,11 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Iterables;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.RecoveredOrigins;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -67,8 +67,8 @@ final class RecoveryGossip {
     private void sendRecoveries(String neighbourId, Set<String> originIds) {
         if (!originIds.isEmpty()) {
             RecoveredOrigins.Builder origins = RecoveredOrigins.newBuilder();
-            originIds.forEach(
-                    id -> origins.putRecoveryIds(id, Iterables.getLast(Objects.requireNonNull(idsByOrigin.get(id)))));
+            originIds.forEach(id -> origins.putRecoveryIds(
+                    id, List.copyOf(Objects.requireNonNull(idsByOrigin.get(id))).getLast()));
             channel.sendMessage(neighbourId, BorderMessage.newBuilder().setRecoveredOrigins(origins));
         }
     }

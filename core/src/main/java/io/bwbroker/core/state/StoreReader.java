@@ -1,14 +1,20 @@
 package io.bwbroker.core.state;
 
+import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.KeyValueStore;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Reads the store without blocking the state thread. No callback runs once leadership is lost. */
 public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler scheduler) {
+    /** Runs on another thread, so the build checks that it captures only immutable values. */
+    @Immutable
+    public interface Query<T> {
+        T read(History history);
+    }
+
     public boolean isResident(ByteString key) {
         return log.isResident(key);
     }
@@ -32,10 +38,10 @@ public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler schedule
     }
 
     /** Runs {@code query} off the state thread, on a store that has every record appended so far. It is a linearizable read. */
-    public <T> void readHistory(Function<History, T> query, Consumer<T> onResult) {
+    public <T> void readHistory(Query<T> query, Consumer<T> onResult) {
         log.getOpenEntry()
                 .runWhenDurable(() -> store.readInBackground(
-                        view -> query.apply(new History(view)),
+                        view -> query.read(new History(view)),
                         result -> scheduler.schedule(0, () -> onResult.accept(result))));
     }
 }

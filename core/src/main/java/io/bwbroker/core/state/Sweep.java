@@ -1,5 +1,6 @@
 package io.bwbroker.core.state;
 
+import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
@@ -19,6 +20,7 @@ public final class Sweep<T> {
     public static final int PAGE_SIZE = 128;
 
     /** Runs off the state thread, so it may capture only immutable values. The empty cursor starts a pass. */
+    @Immutable
     public interface PageReader<T> {
         Page<T> readPage(History history, ByteString cursor);
     }
