@@ -42,7 +42,7 @@ final class RerouteFailures {
     /** Up to a page of reservations without a stored refusal are tried in any case, so that their customers learn the cause. */
     boolean mustFail(FeedPlanner planner, Reservation old) {
         if (failureCount < Sweep.PAGE_SIZE
-                && !planner.state().feed().getRefusedReroutesOrDefault(old.getRequestId(), false)) {
+                && !planner.getState().feed().getRefusedReroutesOrDefault(old.getRequestId(), false)) {
             return false;
         }
         Reservation reroute = planner.planReroute(old, old.getTotalMicros());
@@ -51,7 +51,7 @@ final class RerouteFailures {
             return false;
         }
         Reservation failed = failure.reroute;
-        long failedStartS = Math.max(planner.nowS(), failed.getStartS());
+        long failedStartS = Math.max(planner.getNowS(), failed.getStartS());
         return switch (failure.reason) {
             case NO_ROUTE -> true;
             case CAPACITY, UNREACHABLE ->
@@ -75,12 +75,12 @@ final class RerouteFailures {
                 old.getCustomer(),
                 old.getSource(),
                 old.getDestination(),
-                Disruptions.listFailedLinks(old, planner.nowS()),
+                Disruptions.listFailedLinks(old, planner.getNowS()),
                 Stream.concat(
                                 Stream.of(Requests.getEffective(old)
                                         .getDiverseFromPath()
                                         .getLinksList()),
-                                planner.state().listBooked().stream()
+                                planner.getState().listBooked().stream()
                                         .filter(other -> !other.getLegId().equals(old.getLegId())
                                                 && Reservations.overlap(other, reroute))
                                         .map(Reservation::getPathList))

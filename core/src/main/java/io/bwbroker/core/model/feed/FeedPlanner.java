@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -15,15 +16,33 @@ import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/feeds.md. */
-public record FeedPlanner(FeedState state, long nowS) {
+public final class FeedPlanner {
     /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. */
     public record Plan(FeedIntent intent, List<Reservation> members, List<Reservation> releases) {}
 
     /** The part {@code [startS, endS)} of a leg, and the reservation that carries it or that it replaces. */
     private record Part(@Nullable Reservation old, long startS, long endS) {}
+
+    private final FeedState state;
+    private final long nowS;
+    private final Supplier<Boolean> degraded = Suppliers.memoize(this::isDegraded);
+
+    public FeedPlanner(FeedState state, long nowS) {
+        this.state = state;
+        this.nowS = nowS;
+    }
+
+    public FeedState getState() {
+        return state;
+    }
+
+    public long getNowS() {
+        return nowS;
+    }
 
     /** {@code intent} is the result of {@code revision}. */
     public Plan planRevision(FeedRevision revision, FeedIntent intent) {
@@ -137,7 +156,7 @@ public record FeedPlanner(FeedState state, long nowS) {
                 && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()))
                 && (Reservations.isPrimary(old)
                         ? path.isEmpty() || path.equals(old.getPathList())
-                        : isDegraded() || !state.sharesLinks(old, nowS));
+                        : degraded.get() || !state.sharesLinks(old, nowS));
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
@@ -145,7 +164,7 @@ public record FeedPlanner(FeedState state, long nowS) {
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId));
         return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
                 .setIntent(intent)
-                .setMayShareLinks(isDegraded() && !newBackup)
+                .setMayShareLinks(degraded.get() && !newBackup)
                 .build();
     }
 
