@@ -156,7 +156,8 @@ class RestoredDisruptionTest(DisruptionTestCase):
 
         self.assertEqual([self.wait_for_state(item, item["state"]) for item in expected], expected)
         self.assertEqual(
-            [self.list_event_types(feed)[-1] for feed in feeds], ["terminated"] * 6 + ["replaced", "confirmed"]
+            [[name for name in self.list_event_types(feed) if name != "restored"][-1] for feed in feeds],
+            ["terminated"] * 6 + ["replaced", "confirmed"],
         )
         later = self.assert_confirmed(offset_s=2 * HOUR_S, path=B_PATH)
         last_event = read_events(self.domains[domain_id], "", last_seq)[-1]
