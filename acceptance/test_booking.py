@@ -3,13 +3,15 @@
 import csv
 import json
 import shutil
+import time
 import zipfile
 from contextlib import contextmanager
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from acceptance.case import ClusterTestCase, create_request_id
-from acceptance.cluster import run_command, signal_nodes
-from acceptance.times import format_time
+from acceptance.cluster import pause_nodes, run_command, signal_nodes
+from acceptance.operator_calls import call_operator
+from acceptance.times import format_time, wait_until
 from acceptance.topology import Topology, create_domain, create_link, create_site
 
 LARGE_FEE_MICROS = 10**17
@@ -128,7 +130,7 @@ class BookingTest(ClusterTestCase):
         self.assertEqual(result["outcome"], "changed")
         self.assertIn("gbps 10, not 2", result["detail"])
 
-    def test_release_names_what_stays_booked(self):
+    def test_release_of_one_reservation_names_what_stays_booked(self):
         self.book_row(0, "stadium-b,studio,1,yes")
         self.assert_command(0, "reserve", "extra-time", "--extends", self.request_id, "--duration", "30m")
         self.assertRegex(
@@ -136,7 +138,7 @@ class BookingTest(ClusterTestCase):
         )
         self.assertIn(
             f"release them too: extra-time, {self.request_id}:backup",
-            self.assert_command(0, "release", self.request_id),
+            self.assert_command(0, "release", self.request_id, "--reservation"),
         )
 
     def test_only_a_carrier_with_sites_must_answer(self):
@@ -179,6 +181,67 @@ class BookingTest(ClusterTestCase):
         write_workbook(workbook_file, rows)
         self.assert_command(0, "book", workbook_file)
         self.assert_call(201, "PUT", self.request_id, self.create_body())
+
+
+class WrittenOffRequestTest(ClusterTestCase):
+    topology = Topology(
+        [create_domain(name, 1, 1, 1000) for name in "abz"],
+        [create_link("ab", "a", "b", "a", 100_000), create_link("bz", "b", "z", "b", 100_000)],
+        [create_site("stadium", "a"), create_site("studio", "z"), create_site("gallery", "a")],
+    )
+    default_sites = ("stadium", "studio")
+
+    def run_for_customer(self, expected_code: int, *arguments: str) -> str:
+        result = self.cluster.run_command(*arguments, "--customer", "jelvane")
+        self.assertEqual(result.returncode, expected_code, result.stdout)
+        return result.stdout
+
+    def tearDown(self) -> None:
+        """The promises cannot be read from a carrier that stays dead."""
+
+    def pause_transit_in_commit(self, request_id: str) -> bool:
+        """Returns False, with every node running, if the answer of b has not reached the origin in time."""
+        origin, transit, last = (self.cluster.list_nodes(name) for name in "abz")
+        with pause_nodes(last):
+            self.origin.call_once("PUT", request_id, self.create_body(), timeout_s=0.5)
+            signal_nodes(origin, SIGSTOP)
+        time.sleep(0.5)
+        signal_nodes(transit, SIGSTOP)
+        signal_nodes(origin, SIGCONT)
+        time.sleep(0.5)
+        if self.assert_call(200, "GET", request_id).get("uncertain"):
+            return True
+        signal_nodes(transit, SIGCONT)
+        return False
+
+    def write_off_request(self) -> str:
+        request_id = next(filter(self.pause_transit_in_commit, (f"lost-{index}" for index in range(10))))
+        signal_nodes(self.cluster.list_nodes("b"), SIGKILL)
+        body = {"neighbour": "b", "reason": "insolvent"}
+        for domain in (self.origin, self.domains["z"]):
+            wait_until("b is written off", lambda: call_operator(domain, "POST", "write-offs", body).status == 200)
+        return request_id
+
+    def test_every_command_reports_the_write_off(self) -> None:
+        self.assert_confirmed()
+        request_id = self.write_off_request()
+        start = format_time(self.start_s)
+        feed = ("--source", "stadium", "--destination", "studio", "--gbps", "1", "--start", start, "--duration", "1h")
+        for arguments in (
+            ("get", request_id),
+            ("reserve", request_id, *feed),
+            ("release", request_id),
+            ("release", request_id, "--dry-run"),
+            ("extend", "extra", request_id, "--duration", "5m"),
+        ):
+            self.assertIn("written off: nothing of this request is booked", self.run_for_customer(1, *arguments))
+        self.assertRegex(self.run_for_customer(0, "list"), f"{request_id} +written_off")
+        self.assertNotIn("may still change", self.run_for_customer(0, "statement"))
+
+        sheet_file = self.cluster.work_directory / "sheet.csv"
+        sheet_file.write_text(f"id,source,destination,gbps,start,duration\n{request_id},stadium,gallery,1,{start},1h")
+        self.assertIn("1 written_off", self.run_for_customer(1, "book", str(sheet_file)))
+        self.assertIn("1 confirmed", self.run_for_customer(0, "book", str(sheet_file), "--sync", "--yes"))
 
 
 def write_workbook(workbook_file, rows):

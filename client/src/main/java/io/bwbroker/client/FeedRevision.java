@@ -100,6 +100,11 @@ public final class FeedRevision {
         return withField("max_total_micros", maxTotalMicros);
     }
 
+    /** In a group, records the revision under {@code revisionId} instead of the group's ID. */
+    public FeedRevision withRevisionId(String revisionId) {
+        return withField("revision_id", revisionId);
+    }
+
     public boolean isEmpty() {
         return fields.isEmpty();
     }

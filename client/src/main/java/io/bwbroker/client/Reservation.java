@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
  * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
+ * @param writtenOff in a listing: the request has ended with 410, although its {@code outcome} stays pending
  * @param role "primary" or "backup"
  */
 public record Reservation(
@@ -53,7 +54,8 @@ public record Reservation(
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> labels,
         List<Disruption> disruptions,
         String feedId,
-        @Nullable String role) {
+        @Nullable String role,
+        boolean writtenOff) {
 
     /** {@code type} is {@code outage}, which has {@code link} and {@code end}, or {@code termination}, which has {@code reason}. */
     public record Disruption(

@@ -1,17 +1,19 @@
 package io.bwbroker.cli.booking;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
-import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.FederationClient.OriginResults;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.WrittenOffException;
 import java.io.PrintWriter;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,9 +26,8 @@ import picocli.CommandLine.Spec;
 abstract class CustomerCommand implements Callable<Integer> {
     static final String REFERENCE_DESCRIPTION = "A request ID, or ORIGIN/CUSTOMER/REQUEST_ID to ask only that origin.";
 
-    interface Parser<T> {
-        T parse(String text) throws InvalidValueException;
-    }
+    /** Names a request at its origin. */
+    record Reference(String origin, String requestId) {}
 
     @Mixin
     private Connection connection = new Connection();
@@ -49,9 +50,24 @@ abstract class CustomerCommand implements Callable<Integer> {
         PrintWriter output = command.commandLine().getOut();
         try (FederationClient federation = openFederation(connection)) {
             return run(federation, output);
+        } catch (WrittenOffException failure) {
+            command.commandLine()
+                    .getErr()
+                    .println(Formats.escapeControlCharacters(
+                            "written off: nothing of this request is booked or charged; use a new ID to try again. "
+                                    + failure.getMessage()));
+            return 1;
         } finally {
             output.flush();
         }
+    }
+
+    /** As {@link #resolveReference}, but the ID of a row stands for its present feed. */
+    final Reference resolveFeed(FederationClient federation, String text) {
+        Reference named = resolveReference(federation, text);
+        return Lookups.findRowFeed(federation.getClient(named.origin()), named.requestId())
+                .map(feed -> new Reference(feed.origin(), feed.feedId()))
+                .orElse(named);
     }
 
     /** Resolves a reservation ID, or a request ID that exactly one origin knows. */
@@ -63,34 +79,25 @@ abstract class CustomerCommand implements Callable<Integer> {
             }
             return new Reference(parts[0], parts[2]);
         }
-        OriginResults<Optional<Reservation>> results = federation.tryAllOrigins(client -> client.get(text));
-        List<Reservation> matches =
-                results.values().values().stream().flatMap(Optional::stream).toList();
+        OriginResults<Boolean> results = federation.tryAllOrigins(client -> Lookups.isUsed(client, text));
+        List<String> matches =
+                List.copyOf(Maps.filterValues(results.values(), used -> used).keySet());
+        String reservationIds = matches.stream()
+                .map(origin -> String.join("/", origin, connection.getCustomer(), text))
+                .collect(Collectors.joining(", "));
         if (!results.failures().isEmpty() && !matches.isEmpty()) {
             throw new CommandException("%s did not answer and may also have the request ID %s; to proceed, name %s"
-                    .formatted(String.join(", ", results.failures().keySet()), text, joinReservationIds(matches)));
+                    .formatted(String.join(", ", results.failures().keySet()), text, reservationIds));
         }
         results.requireAll();
         if (matches.isEmpty()) {
             throw new CommandException("no origin has a reservation with the request ID " + text);
         }
         if (matches.size() > 1) {
-            throw new CommandException("the request ID " + text + " is in use at several origins; name one of "
-                    + joinReservationIds(matches));
+            throw new CommandException(
+                    "the request ID " + text + " is in use at several origins; name one of " + reservationIds);
         }
-        return new Reference(matches.getFirst().getOrigin(), text);
-    }
-
-    private static String joinReservationIds(List<Reservation> reservations) {
-        return reservations.stream().map(Reservation::reservationId).collect(Collectors.joining(", "));
-    }
-
-    static <T> T parseOption(String option, String text, Parser<T> parser) {
-        try {
-            return parser.parse(text);
-        } catch (InvalidValueException failure) {
-            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
-        }
+        return new Reference(matches.getFirst(), text);
     }
 
     /** Returns the zone in which times are printed. */
@@ -107,6 +114,14 @@ abstract class CustomerCommand implements Callable<Integer> {
             reservations.forEach(reservation -> output.println(Json.write(reservation)));
         } else {
             createPrinter(federation, output).printTable(reservations);
+        }
+    }
+
+    final void printFeeds(FederationClient federation, Stream<Feed> feeds, PrintWriter output) {
+        if (json) {
+            feeds.forEach(feed -> output.println(Json.write(feed)));
+        } else {
+            createPrinter(federation, output).printFeedTable(feeds);
         }
     }
 

@@ -32,10 +32,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "events", description = "Prints a customer's or an operator's events, in order for each domain.")
 public final class EventsCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "ID", arity = "0..1", description = "Only the events of this feed or request ID.")
+    private @Nullable String id;
+
     @Mixin
     private Connection connection = new Connection();
 
@@ -64,6 +68,11 @@ public final class EventsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (id != null
+                && (id.contains("/") || operator || connection.listCustomers().isEmpty())) {
+            throw new CommandException(
+                    "ID must be a plain request ID, and needs a customer token; --domain selects its origin");
+        }
         CursorFile cursors = new CursorFile(cursorPath);
         Map<String, EventFeed<?>> feedsByDomain = new TreeMap<>();
         if (operator || connection.listCustomers().isEmpty()) {
@@ -127,23 +136,40 @@ public final class EventsCommand implements Callable<Integer> {
     private synchronized void printEvents(String domain, List<?> events) {
         PrintWriter output = command.commandLine().getOut();
         for (Object event : events) {
+            if (id != null
+                    && !(event instanceof Event change
+                            && (id.equals(change.feedId()) || id.equals(change.requestId())))) {
+                continue;
+            }
             output.println(
-                    json
-                            ? Json.MAPPER
-                                    .<ObjectNode>valueToTree(event)
-                                    .put("domain", domain)
-                                    .toString()
-                            : Formats.escapeControlCharacters(describeEvent(domain, event)));
+                    json ? formatJson(domain, event) : Formats.escapeControlCharacters(describeEvent(domain, event)));
         }
         if (output.checkError() || System.out.checkError()) {
             throw new CommandException("cannot write to standard output");
         }
     }
 
+    private static String formatClause(String prefix, @Nullable String value) {
+        return value == null ? "" : prefix + value;
+    }
+
+    /** {@code domain} has always named the sender of the event, so the carrier that caused it gets another name. */
+    private static String formatJson(String domain, Object event) {
+        ObjectNode document = Json.MAPPER.<ObjectNode>valueToTree(event).put("domain", domain);
+        if (event instanceof Event change && change.domain() != null) {
+            document.put("cause_domain", change.domain());
+        }
+        return document.toString();
+    }
+
     private static String describeEvent(String domain, Object event) {
         return switch (event) {
             case Event change ->
-                "%s %s #%s %s %s".formatted(change.time(), domain, change.seq(), change.type(), change.requestId());
+                "%s %s #%s %s %s".formatted(change.time(), domain, change.seq(), change.type(), change.requestId())
+                        + formatClause(", feed ", change.requestId().equals(change.feedId()) ? null : change.feedId())
+                        + formatClause(": ", change.cause())
+                        + formatClause(" in ", change.domain())
+                        + formatClause(" on link ", change.link());
             case AllocationEvent change ->
                 "%s %s #%s %s %s, %s Gbps, %s -> %s, %s to %s"
                         .formatted(

@@ -1,21 +1,28 @@
 package io.bwbroker.cli.booking;
 
+import static io.bwbroker.cli.support.text.ValueParser.parseOption;
+
+import com.google.common.hash.Hashing;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Reservation;
-import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
+import io.bwbroker.client.Refusal;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,12 +31,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "extend",
-        description = "Extends all feeds with a label, or none of an origin. Exits 1 if one is refused.")
+        description = "Extends feeds with their backups: all of an origin, or none. Exits 1 if that is refused.")
 public final class ExtendCommand extends CustomerCommand {
+    /** An origin accepts a start up to 15 minutes in the past. */
+    private static final Duration MAX_END_AGE = Duration.ofMinutes(15);
+
     @Parameters(
+            index = "0",
             paramLabel = "NAME",
-            description = "Each extension gets the ID FEED:NAME. Repeating it books nothing twice.")
+            description = "Your name for this extension. Repeating it extends no feed twice.")
     private String name = "";
+
+    @Parameters(index = "1..*", paramLabel = "ID", description = REFERENCE_DESCRIPTION)
+    private List<String> ids = new ArrayList<>();
 
     @Option(names = "--duration", required = true, paramLabel = "DURATION", description = "Such as 30m.")
     private String duration = "";
@@ -40,69 +54,78 @@ public final class ExtendCommand extends CustomerCommand {
     @Override
     int run(FederationClient federation, PrintWriter output) {
         if (!Identifiers.isValidRequestId(name)) {
-            throw new CommandException(
-                    "NAME becomes part of request IDs, so it must be ASCII letters, digits and . _ : -, but is '" + name
-                            + "'");
+            throw new CommandException("NAME must be ASCII letters, digits and . _ : -, but is '" + name + "'");
         }
-        Duration extraTime = parseOption("--duration", duration, Quantities::parseDuration);
-        List<Reservation> extensions = labelOptions.requireMatches(federation).stream()
-                .collect(Collectors.groupingBy(Reservation::getOrigin, TreeMap::new, Collectors.toList()))
-                .entrySet()
-                .stream()
-                .flatMap(origin ->
-                        extendFeeds(federation.getClient(origin.getKey()), origin.getValue(), extraTime).stream())
-                .sorted(Comparator.comparing(Reservation::reservationId))
-                .toList();
-        if (extensions.isEmpty()) {
-            throw new CommandException("every feed with that label is refused, released, or ended over 15 minutes ago");
+        Duration extraTime = Objects.requireNonNull(parseOption("--duration", duration, Quantities::parseDuration));
+        FeedRevision revision = FeedRevision.EMPTY.withExtraTime(extraTime);
+        List<Feed> feeds = selectFeeds(federation);
+        Set<String> refusals = new TreeSet<>();
+        feeds.stream()
+                .collect(Collectors.groupingBy(
+                        Feed::origin,
+                        TreeMap::new,
+                        Collectors.mapping(Feed::feedId, Collectors.toCollection(TreeSet::new))))
+                .forEach((origin, feedIds) -> extendFeeds(federation.getClient(origin), feedIds, revision)
+                        .forEach(refusal -> refusals.add(
+                                "Refused at " + origin + ": " + ReservationPrinter.describeRefusal(refusal))));
+        printFeeds(
+                federation,
+                feeds.stream().flatMap(feed -> federation.getClient(feed.origin()).getFeed(feed.feedId()).stream()),
+                output);
+        if (!json && !refusals.isEmpty()) {
+            refusals.forEach(refusal -> output.println(Formats.escapeControlCharacters(refusal)));
+            output.println(
+                    "A refusal is final for its NAME. Try a shorter --duration, or fewer feeds, under another one.");
         }
-        printReservations(federation, extensions.stream(), output);
-        if (extensions.stream().anyMatch(extension -> extension.outcome() == Reservation.Outcome.PENDING)) {
-            throw new CommandException("an extension is still pending; repeat this command to learn its outcome");
-        }
-        if (!json) {
-            extensions.stream()
-                    .map(Reservation::refusal)
-                    .filter(Objects::nonNull)
-                    .filter(refusal -> !GroupRequests.isCausedBySibling(refusal))
-                    .map(ReservationPrinter::describeRefusal)
-                    .distinct()
-                    .forEach(refusal -> output.println(Formats.escapeControlCharacters("Refused: " + refusal)));
-            if (!extensions.stream().allMatch(Reservation::isConfirmed)) {
-                output.println(
-                        "A refusal is final for its NAME. Try a shorter --duration, or fewer feeds, under another one.");
-            }
-        }
-        return extensions.stream().allMatch(Reservation::isBooked) ? 0 : 1;
+        return refusals.isEmpty() ? 0 : 1;
     }
 
-    /** Returns the extension of each feed, from this run or an earlier one. */
-    private List<Reservation> extendFeeds(BrokerClient origin, List<Reservation> matches, Duration extraTime) {
-        Map<String, Reservation> matchesById =
-                matches.stream().collect(Collectors.toMap(Reservation::requestId, match -> match));
-        Lineage lineage = Lineage.fetchFrom(origin, matches);
-        List<Reservation> extensions = new ArrayList<>();
-        Map<String, ReservationRequest> requestsById = new TreeMap<>();
-        lineage.findExtensibleParts(matches).forEach((rootId, latest) -> {
-            String extensionId = Lineage.createRelatedId(rootId, name);
-            Reservation earlier = matchesById.get(extensionId);
-            if (earlier == null) {
-                requestsById.put(
-                        extensionId,
-                        ReservationRequest.extending(latest.requestId())
-                                .duration(extraTime)
-                                .build());
-            } else if (earlier.extendedRequestId() != null
-                    && Duration.between(earlier.start(), earlier.end()).equals(extraTime)) {
-                extensions.add(lineage.findSuccessor(earlier));
-            } else {
-                throw new CommandException(
-                        earlier.reservationId() + " was used with other values; choose another NAME");
-            }
-        });
-        if (!requestsById.isEmpty()) {
-            extensions.addAll(GroupRequests.reserveAll(origin, requestsById));
+    private List<Feed> selectFeeds(FederationClient federation) {
+        if (ids.isEmpty() == labelOptions.parseLabels().isEmpty()) {
+            throw new CommandException("exactly one of ID and --label is required after NAME, as in: extend extra-time "
+                    + name + " --duration " + duration);
         }
-        return extensions;
+        if (!ids.isEmpty()) {
+            return ids.stream()
+                    .map(id -> resolveFeed(federation, id))
+                    .map(reference -> requireFeed(federation.getClient(reference.origin()), reference.requestId()))
+                    .distinct()
+                    .toList();
+        }
+        Instant earliestEnd = Instant.now().minus(MAX_END_AGE);
+        List<Feed> feeds = labelOptions.requireFeeds(federation).stream()
+                .filter(feed -> !feed.isReleased() && feed.end().isAfter(earliestEnd))
+                .toList();
+        if (feeds.isEmpty()) {
+            throw new CommandException("every feed with that label is released, or ended over 15 minutes ago");
+        }
+        return feeds;
+    }
+
+    private static Feed requireFeed(BrokerClient origin, String id) {
+        return origin.getFeed(id)
+                .orElseThrow(() -> new CommandException(
+                        id + " is " + ReservationPrinter.describeStatus(Lookups.fetchReservation(origin, id))));
+    }
+
+    /** Extends the feeds that have no revision {@code name} yet, and returns the refusals of this run and of earlier ones. */
+    private List<Refusal> extendFeeds(BrokerClient origin, Set<String> feedIds, FeedRevision revision) {
+        List<Refusal> refusals = new ArrayList<>();
+        Map<String, FeedRevision> revisions = new TreeMap<>();
+        for (String feedId : feedIds) {
+            if (feedIds.size() == 1 || origin.getRevision(feedId, name).isPresent()) {
+                Optional.ofNullable(origin.reviseFeed(feedId, name, revision).refusal())
+                        .ifPresent(refusals::add);
+            } else {
+                revisions.put(feedId, revision.withRevisionId(name));
+            }
+        }
+        if (!revisions.isEmpty() && refusals.isEmpty()) {
+            String groupId = "extend:" + Hashing.sha256().hashUnencodedChars(name + revisions.keySet());
+            Optional.ofNullable(
+                            origin.reserveGroup(groupId, Map.of(), revisions).refusal())
+                    .ifPresent(refusals::add);
+        }
+        return refusals;
     }
 }

@@ -3,14 +3,15 @@ package io.bwbroker.cli.booking;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -35,36 +36,50 @@ public final class LabelOptions {
     }
 
     /** Returns the reservations that match {@code filter} and have every label. A name may be a column's heading. */
-    public Stream<Reservation> listMatches(BrokerClient origin, ReservationFilter filter) {
-        Set<Map.Entry<String, String>> expected = parseLabels().entrySet();
-        ReservationFilter originFilter = expected.stream()
+    public Stream<Reservation> listReservations(BrokerClient origin, ReservationFilter filter) {
+        return origin.list(addFirstLabel(filter)).filter(reservation -> matchesLabels(reservation.labels()));
+    }
+
+    Stream<Feed> listFeeds(BrokerClient origin, ReservationFilter filter) {
+        return origin.listFeeds(addFirstLabel(filter)).filter(feed -> matchesLabels(feed.labels()));
+    }
+
+    /** Returns the matching feeds at every origin. Throws if there is none, or if a pending request may still add one. */
+    List<Feed> requireFeeds(FederationClient federation) {
+        List<Feed> feeds = federation
+                .callAllOrigins(origin -> {
+                    listReservations(origin, new ReservationFilter("pending", null, null, null, null, null))
+                            .filter(pending ->
+                                    !pending.writtenOff() && pending.requestId().equals(pending.feedId()))
+                            .findFirst()
+                            .ifPresent(pending -> {
+                                throw new BrokerException("nothing was changed, because " + pending.reservationId()
+                                        + " is still pending; repeat this command");
+                            });
+                    return listFeeds(origin, ReservationFilter.ALL).toList();
+                })
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        if (feeds.isEmpty()) {
+            throw new CommandException("no feed has the label " + String.join(" and ", labels)
+                    + "; `bwbroker get ID` shows the labels of one");
+        }
+        return feeds;
+    }
+
+    /** An origin filters by one label, and only by its exact name. */
+    private ReservationFilter addFirstLabel(ReservationFilter filter) {
+        return parseLabels().entrySet().stream()
                 .filter(label -> label.getKey().equals(Labels.normalizeName(label.getKey())))
                 .findFirst()
                 .map(label -> filter.withLabel(label.getKey(), label.getValue()))
                 .orElse(filter);
-        return origin.list(originFilter)
-                .filter(reservation -> expected.stream()
-                        .allMatch(label ->
-                                label.getValue().equals(Labels.findValue(reservation.labels(), label.getKey()))));
     }
 
-    /** Returns the matches at every origin, and throws if there is none. */
-    List<Reservation> requireMatches(FederationClient federation) {
-        if (labels.isEmpty()) {
-            throw new CommandException("--label is required");
-        }
-        List<Reservation> matches =
-                federation
-                        .callAllOrigins(origin ->
-                                listMatches(origin, ReservationFilter.ALL).toList())
-                        .values()
-                        .stream()
-                        .flatMap(List::stream)
-                        .toList();
-        if (matches.isEmpty()) {
-            throw new CommandException("no reservation has the label " + String.join(" and ", labels)
-                    + "; `bwbroker get ID` shows the labels of one");
-        }
-        return matches;
+    private boolean matchesLabels(Map<String, String> actual) {
+        return parseLabels().entrySet().stream()
+                .allMatch(label -> label.getValue().equals(Labels.findValue(actual, label.getKey())));
     }
 }

@@ -1,18 +1,19 @@
 package io.bwbroker.cli.booking;
 
-import io.bwbroker.cli.support.text.TimeOptions;
+import io.bwbroker.cli.support.text.PeriodOptions;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import java.io.PrintWriter;
 import java.time.ZoneId;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "list", description = "Lists the customer's reservations. With --json, prints one document a line.")
+@Command(name = "list", description = "Lists the customer's reservations or feeds that overlap a period. ")
 public final class ListCommand extends CustomerCommand {
     @Option(names = "--outcome", paramLabel = "OUTCOME", description = "pending, confirmed or refused.")
     private @Nullable String outcome;
@@ -29,37 +30,38 @@ public final class ListCommand extends CustomerCommand {
     @Option(names = "--destination", paramLabel = "SITE", description = "Only feeds to this site.")
     private @Nullable String destination;
 
-    @Option(names = "--from", paramLabel = "TIME", description = "Only feeds that end after this time or date.")
-    private @Nullable String from;
-
-    @Option(names = "--to", paramLabel = "TIME", description = "Only feeds that start before this time or date.")
-    private @Nullable String to;
+    @Option(names = "--feeds", description = "List each feed once, with its health and net cost.")
+    private boolean feeds;
 
     @Mixin
-    private TimeOptions timeOptions = new TimeOptions();
+    private PeriodOptions periodOptions = new PeriodOptions();
 
     @Mixin
     private LabelOptions labelOptions = new LabelOptions();
 
     @Override
     ZoneId getZone() {
-        return timeOptions.getZone();
+        return periodOptions.getZone();
     }
 
     @Override
     int run(FederationClient federation, PrintWriter output) {
-        ReservationFilter filter = new ReservationFilter(
-                outcome,
-                state,
-                source,
-                destination,
-                timeOptions.parseTimeOrDate("--from", from),
-                timeOptions.parseTimeOrDate("--to", to));
-        Stream<Reservation> reservations = source != null
-                ? labelOptions.listMatches(federation.getClient(federation.findOrigin(source)), filter)
-                : federation.callAllOrigins(client -> labelOptions.listMatches(client, filter)).values().stream()
-                        .flatMap(stream -> stream);
-        printReservations(federation, reservations, output);
+        PeriodOptions.Period period = periodOptions.parsePeriod();
+        var filter = new ReservationFilter(outcome, state, source, destination, period.start(), period.end());
+        if (feeds) {
+            printFeeds(federation, listAtOrigins(federation, origin -> labelOptions.listFeeds(origin, filter)), output);
+        } else {
+            printReservations(
+                    federation,
+                    listAtOrigins(federation, origin -> labelOptions.listReservations(origin, filter)),
+                    output);
+        }
         return 0;
+    }
+
+    private <T> Stream<T> listAtOrigins(FederationClient federation, Function<BrokerClient, Stream<T>> list) {
+        return source != null
+                ? list.apply(federation.getClient(federation.findOrigin(source)))
+                : federation.callAllOrigins(list).values().stream().flatMap(stream -> stream);
     }
 }

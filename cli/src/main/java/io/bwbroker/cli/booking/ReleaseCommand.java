@@ -1,9 +1,11 @@
 package io.bwbroker.cli.booking;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
@@ -11,18 +13,22 @@ import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(
-        name = "release",
-        description = "Releases the rest of a reservation, or of all with a label, and shows the credits.")
+@Command(name = "release", description = "Releases the rest of a feed, backup or extension, and shows the credits.")
 public final class ReleaseCommand extends CustomerCommand {
+    private static final int MAX_CONCURRENT_CALLS = 256;
+
+    /** The feed {@code id}, or only its {@code parts} unless {@code whole}. */
+    private record Target(BrokerClient origin, String id, boolean whole, List<Reservation> parts) {}
+
     @Parameters(paramLabel = "ID", arity = "0..1", description = REFERENCE_DESCRIPTION)
     private @Nullable String id;
 
@@ -32,80 +38,112 @@ public final class ReleaseCommand extends CustomerCommand {
     @Option(names = "--dry-run", description = "Show the refund, and release nothing.")
     private boolean dryRun;
 
+    @Option(names = "--reservation", description = "Keep the backup and the extensions of ID.")
+    private boolean onlyReservation;
+
     @Override
     int run(FederationClient federation, PrintWriter output) {
-        if ((id == null) == labelOptions.parseLabels().isEmpty()) {
-            throw new CommandException("exactly one of ID and --label is required");
+        if ((id == null) == labelOptions.parseLabels().isEmpty() || (id == null && onlyReservation)) {
+            throw new CommandException("exactly one of ID and --label is required, and --reservation needs ID");
         }
-        Releases releases = id != null
-                ? new Releases(federation, List.of(resolveReference(federation, id)))
-                : Releases.selectUnfinished(federation, labelOptions.requireMatches(federation));
+        List<Target> targets = id != null
+                ? List.of(fetchTarget(federation, resolveFeed(federation, id)))
+                : labelOptions.requireFeeds(federation).stream()
+                        .filter(feed -> !feed.state().equals("ended")
+                                && !feed.reservations().isEmpty())
+                        .map(feed -> new Target(
+                                federation.getClient(feed.origin()), feed.feedId(), true, feed.reservations()))
+                        .toList();
         if (dryRun) {
-            printRefunds(federation, releases, output);
-            return 0;
-        }
-        return id != null
-                ? releaseOne(federation, releases.references().getFirst(), output)
-                : releaseAll(federation, releases, output);
-    }
-
-    private void printRefunds(FederationClient federation, Releases releases, PrintWriter output) {
-        List<Refund> refunds = releases.fetchRefunds();
-        String currency = federation.getDirectory().currency();
-        TextTable table = new TextTable("request ID", "refund");
-        for (int index = 0; index < refunds.size(); index++) {
-            String requestId = releases.references().get(index).requestId();
-            long creditMicros = refunds.get(index).creditMicros();
-            table.addRow(requestId, Formats.formatMoney(creditMicros, currency));
-            if (json) {
-                output.println(Json.write(Map.of("request_id", requestId, "credit_micros", creditMicros)));
-            }
-        }
-        if (!json) {
-            table.print(output, "");
-            output.println("Nothing was released. Refund now: "
-                    + Formats.formatTotal(refunds.stream().map(Refund::creditMicros), currency));
-        }
-    }
-
-    private int releaseAll(FederationClient federation, Releases releases, PrintWriter output) {
-        Releases.Result result = releases.releaseAll();
-        printReservations(federation, result.released().stream(), output);
-        if (!json) {
-            output.println("Released: " + result.released().size() + "; credit: "
-                    + Formats.formatTotal(
-                            result.released().stream().map(Reservation::creditMicros),
-                            federation.getDirectory().currency()));
-        }
-        printRemainingIds(result.remainingIds().stream(), output);
-        if (!result.errors().isEmpty()) {
-            throw new CommandException("%d of %d releases are not complete; repeat this command. First cause: %s"
-                    .formatted(
-                            result.errors().size(),
-                            releases.references().size(),
-                            result.errors().getFirst()));
+            printRefunds(targets, federation.getDirectory().currency(), output);
+        } else {
+            releaseTargets(federation, targets, output);
         }
         return 0;
     }
 
-    private int releaseOne(FederationClient federation, Reference reference, PrintWriter output) {
+    private Target fetchTarget(FederationClient federation, Reference reference) {
         BrokerClient origin = federation.getClient(reference.origin());
-        Reservation reservation = origin.release(reference.requestId());
-        Reservation successor = Lineage.fetchFrom(origin, List.of()).findSuccessor(reservation);
-        if (successor.isBooked()) {
-            throw new CommandException("%s was replaced by %s, which stays booked; to cancel the feed, release that"
-                    .formatted(reference.requestId(), successor.requestId()));
-        }
-        int exitCode = printReservation(federation, reservation, output);
-        printRemainingIds(Releases.streamRelatedIds(reservation), output);
-        return exitCode;
+        String requestId = reference.requestId();
+        return origin.getFeed(requestId)
+                .filter(feed -> !onlyReservation && feed.feedId().equals(requestId))
+                .map(feed -> new Target(origin, requestId, true, feed.reservations()))
+                .filter(target -> !target.parts().isEmpty())
+                .orElseGet(
+                        () -> new Target(origin, requestId, false, List.of(Lookups.fetchSuccessor(origin, requestId))));
     }
 
-    private void printRemainingIds(Stream<String> requestIds, PrintWriter output) {
-        String text = requestIds.distinct().collect(Collectors.joining(", "));
-        if (!json && !text.isEmpty()) {
-            output.println(
-                    Formats.escapeControlCharacters("Still booked and charged until you release them too: " + text));
+    /** One failure does not stop the other releases. */
+    private void releaseTargets(FederationClient federation, List<Target> targets, PrintWriter output) {
+        Queue<BrokerException> failures = new ConcurrentLinkedQueue<>();
+        List<Reservation> released = targets.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_CALLS, target -> releaseTarget(target, failures)))
+                .flatMap(List::stream)
+                .toList();
+        if (id != null && !failures.isEmpty()) {
+            throw failures.element();
+        }
+        if (id != null && released.size() == 1) {
+            printReservation(federation, released.getFirst(), output);
+        } else {
+            printReservations(federation, released.stream(), output);
+        }
+        if (!json) {
+            String currency = federation.getDirectory().currency();
+            output.println("Released: " + released.size() + "; credit: "
+                    + Formats.formatTotal(released.stream().map(Reservation::creditMicros), currency));
+            targets.stream()
+                    .filter(target -> !target.whole())
+                    .flatMap(target -> target.origin().getFeed(target.id()).stream())
+                    .filter(Lookups::isUnfinished)
+                    .forEach(feed -> output.println(
+                            Formats.escapeControlCharacters("Still booked and charged until you release them too: "
+                                    + String.join(
+                                            ", ", Lists.transform(feed.reservations(), Reservation::requestId)))));
+        }
+        if (!failures.isEmpty()) {
+            throw new CommandException("%d of %d releases are not complete; repeat this command. First cause: "
+                            .formatted(failures.size(), targets.size())
+                    + failures.element().getMessage());
+        }
+    }
+
+    /** Returns the released reservations with their credits. Releasing one again only returns its document. */
+    private static List<Reservation> releaseTarget(Target target, Queue<BrokerException> failures) {
+        try {
+            if (target.whole()) {
+                target.origin().releaseFeed(target.id());
+            }
+            return target.parts().stream()
+                    .map(part -> target.origin().release(part.requestId()))
+                    .toList();
+        } catch (BrokerException failure) {
+            failures.add(failure);
+            return List.of();
+        }
+    }
+
+    private void printRefunds(List<Target> targets, String currency, PrintWriter output) {
+        List<Long> credits = targets.stream()
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_CALLS,
+                        target -> target.whole()
+                                ? target.origin().getFeedRefund(target.id())
+                                : target.origin()
+                                        .getRefund(target.parts().getFirst().requestId())))
+                .map(Refund::creditMicros)
+                .toList();
+        TextTable table = new TextTable("request ID", "refund");
+        for (int index = 0; index < targets.size(); index++) {
+            String requestId = targets.get(index).id();
+            table.addRow(requestId, Formats.formatMoney(credits.get(index), currency));
+            if (json) {
+                output.println(Json.write(Map.of("request_id", requestId, "credit_micros", credits.get(index))));
+            }
+        }
+        if (!json) {
+            table.print(output, "");
+            output.println("Nothing was released. Refund now: " + Formats.formatTotal(credits.stream(), currency));
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.bwbroker.cli.booking;
 
+import static io.bwbroker.cli.support.text.ValueParser.parseOption;
+
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeOptions;
@@ -43,6 +45,12 @@ abstract class RequestCommand extends CustomerCommand {
     @Option(names = "--max-price", paramLabel = "AMOUNT", description = "Refuse a higher total, such as 250.00.")
     private @Nullable String maxPrice;
 
+    @Option(
+            names = "--reroute-percent",
+            paramLabel = "N",
+            description = "Let an automatic reroute cost N percent more than the booked price.")
+    private @Nullable String reroutePercent;
+
     @Option(names = "--protectable", description = "Route so that a diverse path remains for a backup.")
     private boolean protectable;
 
@@ -83,6 +91,7 @@ abstract class RequestCommand extends CustomerCommand {
         if (duration == null ? end == null && replaced == null : end != null) {
             throw new CommandException("exactly one of --duration and --end is required");
         }
+        Long mbps = parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps);
         String origin;
         ReservationRequest.Builder request;
         if (extended != null) {
@@ -98,10 +107,9 @@ abstract class RequestCommand extends CustomerCommand {
             request = ReservationRequest.replacing(reference.requestId())
                     .source(source)
                     .destination(destination)
-                    .mbps(gbps == null ? null : parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps));
-        } else if (source != null && destination != null && gbps != null) {
-            request = ReservationRequest.between(
-                    source, destination, parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps));
+                    .mbps(mbps);
+        } else if (source != null && destination != null && mbps != null) {
+            request = ReservationRequest.between(source, destination, mbps);
             origin = federation.findOrigin(source);
         } else {
             throw new CommandException(
@@ -111,13 +119,10 @@ abstract class RequestCommand extends CustomerCommand {
                 .end(timeOptions.parseTime("--end", end))
                 .path(path)
                 .labels(labelOptions.parseLabels())
-                .protectable(protectable);
-        if (duration != null) {
-            request.duration(parseOption("--duration", duration, Quantities::parseDuration));
-        }
-        if (maxPrice != null) {
-            request.maxPriceMicros(parseOption("--max-price", maxPrice, Quantities::parseAmountAsMicros));
-        }
+                .protectable(protectable)
+                .duration(parseOption("--duration", duration, Quantities::parseDuration))
+                .maxPriceMicros(parseOption("--max-price", maxPrice, Quantities::parseAmountAsMicros))
+                .reroutePercent(parseOption("--reroute-percent", reroutePercent, Quantities::parsePercent));
         if (diverseFrom != null) {
             Reference primary = diverseFrom.contains("/")
                     ? resolveReference(federation, diverseFrom)

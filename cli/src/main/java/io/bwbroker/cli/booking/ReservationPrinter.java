@@ -3,11 +3,13 @@ package io.bwbroker.cli.booking;
 import static io.bwbroker.cli.support.text.Formats.escapeControlCharacters;
 import static io.bwbroker.cli.support.text.Formats.formatGbps;
 
+import com.google.common.base.Strings;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.Refusal;
@@ -47,7 +49,7 @@ public final class ReservationPrinter {
 
     /** Returns the state of a confirmed reservation, and otherwise the outcome. */
     public static String describeStatus(Reservation reservation) {
-        String state = reservation.state();
+        String state = reservation.writtenOff() ? "written_off" : reservation.state();
         return state != null ? state : reservation.outcome().name().toLowerCase(Locale.ROOT);
     }
 
@@ -70,6 +72,22 @@ public final class ReservationPrinter {
                 .replaceAll(match -> formatGbps(Long.parseLong(match.group(1))) + " Gbps");
     }
 
+    public void print(Feed feed) {
+        output.println(
+                escapeControlCharacters("feed %s: %s, %s".formatted(feed.feedId(), feed.state(), feed.health())));
+        printField(
+                "sites",
+                feed.source() + " -> " + feed.destination() + ", " + formatGbps(feed.mbps()) + " Gbps"
+                        + (feed.backup() ? ", with a backup" : ""));
+        printField("time", formatTime(feed.start()) + " to " + formatTime(feed.end()));
+        printField("labels", Strings.emptyToNull(Labels.formatLabels(feed.labels())));
+        printField("schedule", feed.labels().get(Labels.SCHEDULE));
+        printField("max price", formatMoney(feed.maxPriceMicros()));
+        printField("reroute", feed.reroutePercent() == null ? null : "at up to " + feed.reroutePercent() + "% more");
+        printField("net cost", formatMoney(feed.netMicros()));
+        printList("not moved", feed.leftBehind());
+    }
+
     public void print(Reservation reservation) {
         output.println(escapeControlCharacters(reservation.reservationId() + ": "
                 + reservation.outcome().name().toLowerCase(Locale.ROOT)
@@ -79,12 +97,13 @@ public final class ReservationPrinter {
                 reservation.source() + " -> " + reservation.destination() + ", " + formatGbps(reservation.mbps())
                         + " Gbps");
         printField("time", formatTime(reservation.start()) + " to " + formatTime(reservation.end()));
+        printField("role", reservation.role());
         printField("extends", reservation.extendedRequestId());
         printField("backup of", reservation.diverseFrom());
         printField("replaces", reservation.replaces());
         printField("successor", reservation.replacedBy());
         printField("group", reservation.groupId());
-        printField("labels", reservation.labels().isEmpty() ? null : Labels.formatLabels(reservation.labels()));
+        printField("labels", Strings.emptyToNull(Labels.formatLabels(reservation.labels())));
         printField(
                 "not moved",
                 reservation.leftBehind().isEmpty()
@@ -150,8 +169,8 @@ public final class ReservationPrinter {
     }
 
     public void printTable(Stream<Reservation> reservations) {
-        TextTable table =
-                new TextTable("reservation", "status", "source", "destination", "Gbps", "start", "end", currency);
+        TextTable table = new TextTable(
+                "reservation", "status", "source", "destination", "Gbps", "start", "end", currency, "feed");
         reservations.forEach(reservation -> {
             Long totalMicros = reservation.totalMicros();
             table.addRow(
@@ -162,8 +181,26 @@ public final class ReservationPrinter {
                     formatGbps(reservation.mbps()),
                     formatTime(reservation.start()),
                     formatTime(reservation.end()),
-                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros));
+                    totalMicros == null || !reservation.isConfirmed() ? null : Formats.formatAmount(totalMicros),
+                    reservation.feedId());
         });
+        table.print(output, "");
+    }
+
+    public void printFeedTable(Stream<Feed> feeds) {
+        TextTable table = new TextTable(
+                "feed", "state", "health", "source", "destination", "Gbps", "start", "end", "backup", currency);
+        feeds.forEach(feed -> table.addRow(
+                feed.feedId(),
+                feed.state(),
+                feed.health(),
+                feed.source(),
+                feed.destination(),
+                formatGbps(feed.mbps()),
+                formatTime(feed.start()),
+                formatTime(feed.end()),
+                feed.backup() ? "yes" : "no",
+                Formats.formatAmount(feed.netMicros())));
         table.print(output, "");
     }
 

@@ -8,7 +8,9 @@ import io.bwbroker.cli.support.Futures;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TimeOptions;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.IOException;
@@ -18,15 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,8 +44,6 @@ import picocli.CommandLine.Spec;
         description =
                 "Books a schedule. Exits 0 if every row is booked as written, 1 if one is refused or released, otherwise 2.")
 public final class BookCommand implements Callable<Integer> {
-    /** Follows the request ID of a feed to form that of its backup. */
-    public static final String BACKUP_SUFFIX = ":backup";
 
     private static final int MAX_ALTERNATIVES_COUNT = 5;
 
@@ -76,13 +77,16 @@ public final class BookCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Quote each row that is not booked yet, and book nothing.")
     private boolean dryRun;
 
-    @Option(names = "--sync", description = "Also change and release bookings, so that they equal a revised file.")
+    @Option(names = "--sync", description = "Also change and release the feeds of edited and deleted rows.")
     private boolean sync;
 
     @Option(
-            names = {"--yes", "-y"},
-            description = "Apply --sync without quotes and without asking.")
-    private boolean confirmed;
+            names = "--overwrite",
+            description = "Let --sync also undo the changes, extensions and releases that were made elsewhere.")
+    private boolean overwrite;
+
+    @Mixin
+    private SyncConsent consent = new SyncConsent();
 
     @Option(
             names = "--group-by",
@@ -93,7 +97,8 @@ public final class BookCommand implements Callable<Integer> {
     @Option(
             names = "--schedule",
             paramLabel = "NAME",
-            description = "The schedule that the file is a version of. Default: found from its request IDs.")
+            description =
+                    "The schedule that the file is a version of. Default: the one that was booked from a file of this name.")
     private @Nullable String scheduleName;
 
     @Option(
@@ -110,33 +115,43 @@ public final class BookCommand implements Callable<Integer> {
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
             throw new CommandException("--decimal-separator must be '.' or ',', but is '" + decimalSeparator + "'");
         }
+        if (overwrite && !sync) {
+            throw new CommandException("--overwrite needs --sync");
+        }
         Table table = Table.read(file, new Table.Options(sheetName, parseHeadings()));
         try (FederationClient federation = connection.openFederation()) {
-            // The connections open, and a plan's listing is read, while the rows are parsed.
-            CompletableFuture<Optional<ExistingBookings>> listing = CompletableFuture.supplyAsync(
-                    () -> {
-                        federation.listOrigins();
-                        return needsPlan() ? Optional.of(ExistingBookings.fetchAll(federation)) : Optional.empty();
-                    },
-                    Thread::startVirtualThread);
+            // The connections open while the rows are parsed.
+            CompletableFuture<?> origins =
+                    CompletableFuture.runAsync(federation::listOrigins, Thread::startVirtualThread);
             RowErrors errors = new RowErrors();
             List<ScheduleRow> rows = parseRows(table, federation, errors);
-            ExistingBookings existing;
+            Set<String> rowIds = rows.stream().map(ScheduleRow::requestId).collect(Collectors.toSet());
+            BookedFeeds booked;
             try {
-                Optional<ExistingBookings> allBookings = Futures.awaitResult(listing);
+                Futures.awaitResult(origins);
                 rows = ScheduleValidator.resolveSites(rows, federation.getDirectory());
                 ScheduleValidator.validate(rows, federation, Instant.now(), errors);
-                existing = allBookings.isPresent() ? allBookings.get() : ExistingBookings.fetch(rows, federation);
-                ScheduleValidator.validatePastRows(rows, existing, Instant.now(), errors);
+                booked = BookedFeeds.fetch(rowIds, federation);
+                ScheduleValidator.validatePastRows(rows, booked, federation, Instant.now(), errors);
             } finally {
                 errors.listMessages().forEach(this::printNote);
             }
-            checkErrors(errors, existing);
-            String name = scheduleName != null
-                    ? scheduleName
-                    : ScheduleIdentity.findName(getFileStem(), rows, existing, federation);
-            return bookRows(ScheduleIdentity.addLabel(rows, name), name, federation, existing);
+            checkErrors(errors, booked.results().failures());
+            return bookRows(rows, rowIds, federation, booked);
         }
+    }
+
+    private Schedule fetchSchedule(Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
+        String name =
+                scheduleName != null ? scheduleName : Schedule.findName(getFileStem(), rowIds, booked, federation);
+        List<Feed> deletedFeeds = new ArrayList<>();
+        if (sync) {
+            deletedFeeds.addAll(booked.fetchDeletedFeeds(name, federation));
+        }
+        if (sync && booked.streamAll().anyMatch(feed -> !feed.labels().containsKey(Labels.SCHEDULE))) {
+            deletedFeeds.addAll(EarlierResults.fetchDeletedFeeds(getResultsFile(".results.csv"), rowIds, federation));
+        }
+        return new Schedule(name, deletedFeeds);
     }
 
     private Map<Column, String> parseHeadings() {
@@ -186,10 +201,6 @@ public final class BookCommand implements Callable<Integer> {
         return labelColumns.addLabels(table, rows);
     }
 
-    private boolean needsPlan() {
-        return sync || groupHeading != null;
-    }
-
     private @Nullable String getGroupLabel() {
         return groupHeading == null ? null : Labels.normalizeName(groupHeading);
     }
@@ -202,39 +213,48 @@ public final class BookCommand implements Callable<Integer> {
         return file.getFileName().toString().replaceFirst("(?i)\\.(csv|tsv|txt|xlsx|xlsm)$", "");
     }
 
-    private void checkErrors(RowErrors errors, ExistingBookings existing) {
+    private void checkErrors(RowErrors errors, Map<String, BrokerException> failures) {
         int errorCount = errors.listMessages().size();
         if (errorCount > 0) {
             throw new CommandException("%s has %s %s; nothing was booked"
                     .formatted(file, errorCount, errorCount == 1 ? "error" : "errors"));
         }
-        if (needsPlan() && !existing.getFailures().isEmpty()) {
+        if ((sync || groupHeading != null) && !failures.isEmpty()) {
             throw new CommandException(
                     "nothing was booked, because %s did not answer and may hold rows of this schedule; run the command again"
-                            .formatted(String.join(", ", existing.getFailures().keySet())));
+                            .formatted(String.join(", ", failures.keySet())));
         }
-        existing.getFailures().values().forEach(failure -> printNote("warning: " + failure.getMessage()));
+        failures.values().forEach(failure -> printNote("warning: " + failure.getMessage()));
     }
 
     private void printNote(String text) {
         command.commandLine().getErr().println(Formats.escapeControlCharacters(text));
     }
 
-    private int bookRows(List<ScheduleRow> rows, String name, FederationClient federation, ExistingBookings existing) {
+    private int bookRows(List<ScheduleRow> rows, Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
         PrintWriter output = command.commandLine().getOut();
         Path target = getResultsFile(dryRun ? ".quotes.csv" : ".results.csv");
         // The file is opened first, so that nothing is booked if it cannot be written.
         try {
             checkWritable(target);
-            PlanExecutor executor = new PlanExecutor(federation, existing, rows);
-            List<BookingResult> results = needsPlan()
-                    ? runPlan(rows, name, federation, existing, executor)
-                    : bookNewRows(rows, federation, existing);
+            var options = new ScheduleComparison.Options(getGroupLabel(), sync, overwrite, timeOptions.getZone());
+            Schedule schedule = fetchSchedule(rowIds, federation, booked);
+            BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
+            List<BookingResult> results = new ArrayList<>(plan.finalResults());
+            List<BookingResult> quotes = reviewPlan(plan, schedule, new PlanPreview(federation, plan, options));
+            ProgressBar progress = new ProgressBar(
+                    command.commandLine().getErr(), (int) plan.streamSteps().count());
+            BatchSender sender = new BatchSender(federation, sync, rowIds, progress::advance);
+            results.addAll(dryRun ? quotes : sender.applyPlan(plan));
+            progress.finish();
+            results.sort(Comparator.<BookingResult>comparingLong(
+                            result -> result.row().number())
+                    .thenComparing(BookingResult::backup));
             BookingReport report =
                     new BookingReport(results, federation.getDirectory().currency());
             report.printSummary(output, sync, getGroupLabel());
-            printAlternatives(results, federation, existing);
-            boolean complete = !sync || dryRun || executor.printCost(output);
+            printAlternatives(results, federation, plan);
+            boolean complete = !sync || dryRun || sender.printCost(output);
             try (Writer resultsOutput = Files.newBufferedWriter(target)) {
                 report.writeResults(resultsOutput);
             }
@@ -248,64 +268,22 @@ public final class BookCommand implements Callable<Integer> {
         }
     }
 
-    private List<BookingResult> bookNewRows(
-            List<ScheduleRow> rows, FederationClient federation, ExistingBookings existing) {
-        ProgressBar progress = new ProgressBar(command.commandLine().getErr(), rows.size());
-        List<BookingResult> results = new ScheduleBooker(federation, existing, dryRun, timeOptions.getZone())
-                .bookRows(rows, progress::advance);
-        progress.finish();
-        return results;
-    }
-
-    private List<BookingResult> runPlan(
-            List<ScheduleRow> rows,
-            String name,
-            FederationClient federation,
-            ExistingBookings existing,
-            PlanExecutor executor) {
+    /** Prints the plan of a sync, and throws unless it may be applied. Returns the quotes, if it needs any. */
+    private List<BookingResult> reviewPlan(BookingPlan plan, Schedule schedule, PlanPreview preview) {
         PrintWriter output = command.commandLine().getOut();
-        BookingPlanner.Options options = new BookingPlanner.Options(
-                name,
-                getGroupLabel(),
-                sync,
-                sync
-                                && existing.streamAll()
-                                        .anyMatch(reservation ->
-                                                !reservation.labels().containsKey(ScheduleIdentity.LABEL))
-                        ? EarlierResults.readReservationIds(getResultsFile(".results.csv"), rows)
-                        : Set.of(),
-                timeOptions.getZone());
-        BookingPlan plan = new BookingPlanner(federation, existing, options).createPlan(rows);
-        PlanPreview preview = new PlanPreview(federation, existing, plan, timeOptions.getZone());
-        boolean needsConfirmation = sync && !confirmed && !dryRun && !plan.isEmpty();
-        List<BookingResult> quotes = dryRun || needsConfirmation ? preview.fetchQuotes() : List.of();
-        if (sync) {
-            output.println(Formats.escapeControlCharacters("Schedule: " + name));
-            preview.print(output);
-        } else {
+        List<BookingResult> quotes = dryRun || (sync && consent.isInteractive()) ? preview.fetchQuotes() : List.of();
+        if (!sync) {
             plan.notes().forEach(this::printNote);
+            return quotes;
         }
-        if (needsConfirmation) {
-            requireConfirmation(output);
+        output.println(Formats.escapeControlCharacters("Schedule: " + schedule.name()));
+        if (preview.printPlan(output) && !dryRun) {
+            consent.requireConsent(plan, schedule, output);
         }
-        return Stream.concat(plan.finalResults().stream(), (dryRun ? quotes : executor.applyPlan(plan)).stream())
-                .sorted(Comparator.<BookingResult>comparingLong(
-                                result -> result.row().number())
-                        .thenComparing(BookingResult::requestId))
-                .toList();
+        return quotes;
     }
 
-    private static void requireConfirmation(PrintWriter output) {
-        output.print("Apply this plan? [y/N] ");
-        output.flush();
-        String answer = IO.readln();
-        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-            throw new CommandException("nothing was changed; answer y, or pass --yes, to apply the plan");
-        }
-    }
-
-    private void printAlternatives(
-            List<BookingResult> results, FederationClient federation, ExistingBookings existing) {
+    private void printAlternatives(List<BookingResult> results, FederationClient federation, BookingPlan plan) {
         PrintWriter output = command.commandLine().getOut();
         ReservationPrinter printer =
                 new ReservationPrinter(output, federation.getDirectory().currency(), timeOptions.getZone());
@@ -316,11 +294,17 @@ public final class BookCommand implements Callable<Integer> {
                 .forEach(result -> {
                     ScheduleRow row = result.row();
                     String origin = federation.findOrigin(row.source());
-                    Reservation current = existing.find(origin, result.requestId());
-                    boolean backup = result.requestId().equals(row.getBackupRequestId());
+                    boolean backup = result.backup();
+                    String replacedId = plan.streamSteps()
+                            .filter(step -> step.target().equals(row))
+                            .flatMap(step -> Stream.ofNullable(step.feed()))
+                            .flatMap(feed -> feed.reservations().stream())
+                            .map(Reservation::requestId)
+                            .findFirst()
+                            .orElse(null);
                     ReservationRequest request = row.createRequest()
-                            .replaces(current != null && current.isBooked() ? current.requestId() : null)
-                            .diverseFromPath(backup && current == null ? findPath(results, row.requestId()) : null)
+                            .replaces(replacedId)
+                            .diverseFromPath(backup ? findPath(results, row.requestId()) : null)
                             .build();
                     String alternatives =
                             printer.findAlternatives(federation.getClient(origin), request, result.refusal());

@@ -1,62 +1,53 @@
 package io.bwbroker.cli.booking.schedule;
 
-import io.bwbroker.client.Reservation;
-import io.bwbroker.client.ReservationRequest;
-import java.time.Instant;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that make the bookings equal to a schedule.
+ * The difference between a file and its feeds. The origins work out which reservations that takes.
  *
- * @param removals the releases of feeds that the schedule no longer has
- * @param finalResults the results of the feeds that need no call, or for which none is possible
+ * @param finalResults the results of the rows that need no call, or for which none is possible
+ * @param feedCount the number of unfinished feeds that the schedule has before the plan is applied
  */
-record BookingPlan(
-        List<Batch> batches, List<Reservation> removals, List<BookingResult> finalResults, List<String> notes) {
-    /**
-     * A new reservation for the feed or extension {@code feedId} of {@code row}.
-     *
-     * @param row has the values to book; for an extension these are its own times
-     * @param replaced the reservation that it replaces, at the same origin
-     * @param superseded the feed's reservations at other origins, which are released after the confirmation
-     * @param primaryId for a backup, the feed that it protects
-     */
-    record Step(
-            ScheduleRow row,
-            String feedId,
-            @Nullable Reservation replaced,
-            List<Reservation> superseded,
-            @Nullable String primaryId) {
-        boolean isAddition() {
-            return replaced == null && superseded.isEmpty();
-        }
-
-        ReservationRequest.Builder createRequest(Instant now) {
-            ReservationRequest.Builder request =
-                    row.createRequest().protectable(row.backup() && primaryId == null && replaced == null);
-            if (replaced != null) {
-                // The origin replaces a running reservation from now.
-                request.replaces(replaced.requestId())
-                        .start(row.start().isBefore(now) && replaced.start().isBefore(now) ? null : row.start());
+record BookingPlan(List<Batch> batches, List<BookingResult> finalResults, List<String> notes, long feedCount) {
+    /** Gives {@code feed} the values of {@code target}, or books a new feed if it is null. {@code repairs} also buys a terminated part again. */
+    record Step(ScheduleRow target, @Nullable Feed feed, boolean repairs) {
+        /** Returns the empty string if only the label of the {@link AppliedRow} changes. */
+        String describeChange(ZoneId zone) {
+            if (feed == null) {
+                return target.describeService(zone);
             }
-            return request;
+            String change = target.describeDifferences(ScheduleRow.of(feed), "%s %s -> %s", zone);
+            return change.isEmpty() && repairs ? "buy the terminated primary or backup again" : change;
+        }
+
+        FeedRevision createRevision() {
+            FeedRevision revision = target.createRevision(Objects.requireNonNull(feed));
+            return repairs ? revision.withBackup(target.backup()) : revision;
+        }
+
+        boolean removesBackup() {
+            return feed != null && feed.backup() && !target.backup();
         }
     }
 
-    /** Steps at one origin that are all confirmed or all refused. {@code laterSteps} follow only a confirmation, one by one. */
-    record Batch(String origin, List<Step> steps, List<Step> laterSteps) {
-        Stream<Step> streamSteps() {
-            return Stream.concat(steps.stream(), laterSteps.stream());
-        }
-    }
+    /**
+     * Steps and releases that {@code origin} applies whole or not at all. Releases at other origins follow a confirmation.
+     *
+     * @param grouped false for a single row, whose new backup is requested separately, so that a refusal leaves its primary
+     */
+    record Batch(String origin, boolean grouped, List<Step> steps, List<Feed> releases) {}
 
     Stream<Step> streamSteps() {
-        return batches.stream().flatMap(Batch::streamSteps);
+        return batches.stream().flatMap(batch -> batch.steps().stream());
     }
 
-    boolean isEmpty() {
-        return batches.isEmpty() && removals.isEmpty();
+    List<Feed> listReleases() {
+        return batches.stream().flatMap(batch -> batch.releases().stream()).toList();
     }
 }

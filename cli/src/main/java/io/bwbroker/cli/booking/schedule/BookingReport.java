@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import io.bwbroker.cli.booking.GroupRequests;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.Formats;
@@ -67,7 +66,7 @@ record BookingReport(List<BookingResult> results, String currency) {
                     refusal == null ? null : refusal.reason(),
                     refusal == null ? null : refusal.domain(),
                     refusal == null ? null : refusal.link(),
-                    refusal == null ? result.error() : refusal.detail(),
+                    refusal == null ? result.detail() : refusal.detail(),
                     reservation == null ? null : reservation.reservationId());
         }
     }
@@ -76,9 +75,7 @@ record BookingReport(List<BookingResult> results, String currency) {
     void printSummary(PrintWriter output, boolean sync, @Nullable String groupLabel) {
         Map<Outcome, Long> counts =
                 results.stream().collect(groupingBy(BookingResult::outcome, TreeMap::new, counting()));
-        long backupCount = results.stream()
-                .filter(result -> result.requestId().equals(result.row().getBackupRequestId()))
-                .count();
+        long backupCount = results.stream().filter(BookingResult::backup).count();
         output.println("Rows: %s, backups: %s; %s"
                 .formatted(
                         results.stream()
@@ -105,6 +102,10 @@ record BookingReport(List<BookingResult> results, String currency) {
                             ? "A feed whose change was refused stays booked as before. Run --sync again to retry the refused rows."
                             : "A refusal is final for its request_id. To try a row again, give it a new one or use --sync.");
         }
+        if (counts.containsKey(Outcome.WRITTEN_OFF)) {
+            output.println(
+                    "A write-off is final for its request, of which nothing is booked or charged. Run --sync to try those rows again.");
+        }
         if (counts.containsKey(Outcome.UNKNOWN) || counts.containsKey(Outcome.NOT_SENT)) {
             output.println("Some rows have no answer. Run the same command again; it books nothing twice.");
         }
@@ -114,7 +115,7 @@ record BookingReport(List<BookingResult> results, String currency) {
         Map<RefusalKey, Long> counts = results.stream()
                 .map(BookingResult::refusal)
                 .filter(Objects::nonNull)
-                .filter(refusal -> !GroupRequests.isCausedBySibling(refusal))
+                .filter(refusal -> !isCausedBySibling(refusal))
                 .collect(groupingBy(
                         refusal -> new RefusalKey(refusal.domain(), refusal.link(), refusal.reason()), counting()));
         if (counts.isEmpty()) {
@@ -136,7 +137,7 @@ record BookingReport(List<BookingResult> results, String currency) {
         results.stream()
                 .filter(result -> result.outcome() == Outcome.REFUSED
                         && result.refusal() != null
-                        && !GroupRequests.isCausedBySibling(result.refusal())
+                        && !isCausedBySibling(result.refusal())
                         && result.row().labels().containsKey(groupLabel))
                 .limit(MAX_PRINTED_ERROR_COUNT)
                 .forEach(result -> output.println(Formats.escapeControlCharacters(
@@ -147,6 +148,11 @@ record BookingReport(List<BookingResult> results, String currency) {
                                         result.row().number()))));
     }
 
+    /** Returns whether a member has {@code refusal} only because another member of its group was refused. */
+    private static boolean isCausedBySibling(Refusal refusal) {
+        return refusal.reason().equals("policy") && "group".equals(refusal.rule());
+    }
+
     private String formatTotal(Predicate<BookingResult> filter) {
         return Formats.formatTotal(results.stream().filter(filter).map(BookingResult::totalMicros), currency);
     }
@@ -155,7 +161,7 @@ record BookingReport(List<BookingResult> results, String currency) {
     private void printErrors(PrintWriter output) {
         Set<String> errors = new HashSet<>();
         for (BookingResult result : results) {
-            String error = result.error();
+            String error = result.detail();
             if (error != null
                     && result.outcome() != Outcome.SKIPPED
                     && errors.add(error)

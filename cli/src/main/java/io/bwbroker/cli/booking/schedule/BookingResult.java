@@ -1,41 +1,51 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.Refusal;
+import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.WrittenOffException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What became of the primary or the backup request of a row.
+ * What became of the primary or the backup of a row.
  *
- * @param reservation null for a quote and if there is no answer
- * @param error why there is no answer, or how {@code reservation} differs from the row
+ * @param reservation the one that carries the feed now or next; null for a quote and if there is no answer
+ * @param detail why there is no answer, how the booking differs from the row, or what is wrong with the feed's health
  */
 record BookingResult(
         ScheduleRow row,
-        String requestId,
+        boolean backup,
         Outcome outcome,
         @Nullable Reservation reservation,
         List<String> path,
         List<Hop> hops,
         long totalMicros,
         @Nullable Refusal refusal,
-        @Nullable String error) {
-
+        @Nullable String detail) {
     enum Outcome {
         CONFIRMED(0),
         AVAILABLE(0),
         REFUSED(1),
         UNAVAILABLE(1),
-        /** The backup of a primary that was not confirmed. */
+        /** Its primary or another row of its group was not confirmed. */
         SKIPPED(1),
         /** Confirmed by an earlier run, and released since. */
         RELEASED(1),
-        /** The request ID has a reservation that differs from the row. */
+        /** A write-off of a carrier has ended the request, and nothing of it is booked or charged. */
+        WRITTEN_OFF(1),
+        /** The request ID has a feed that differs from the row. */
         CHANGED(2),
         REJECTED(2),
         UNKNOWN(2),
@@ -47,43 +57,111 @@ record BookingResult(
             this.exitCode = exitCode;
         }
 
+        static Outcome of(BrokerException failure) {
+            return failure instanceof WrittenOffException
+                    ? WRITTEN_OFF
+                    : failure instanceof RejectedException ? REJECTED : UNKNOWN;
+        }
+
         String getLabel() {
             return name().toLowerCase(Locale.ROOT);
         }
     }
 
-    static BookingResult of(ScheduleRow row, String requestId, Reservation reservation) {
-        boolean released = ExistingBookings.isReleased(reservation);
+    static BookingResult of(ScheduleRow row, boolean backup, Reservation answer) {
+        Outcome outcome =
+                answer.isBooked() ? Outcome.CONFIRMED : answer.isConfirmed() ? Outcome.RELEASED : Outcome.REFUSED;
+        long price = Objects.requireNonNullElse(answer.totalMicros(), 0L);
         return new BookingResult(
-                row,
-                requestId,
-                released ? Outcome.RELEASED : reservation.isConfirmed() ? Outcome.CONFIRMED : Outcome.REFUSED,
-                reservation,
-                reservation.path(),
-                reservation.hops(),
-                Objects.requireNonNullElse(reservation.totalMicros(), 0L),
-                reservation.refusal(),
-                released
-                        ? reservation.reservationId()
-                                + " was released; to book it again, give the row a new request_id, or use --sync"
-                        : null);
+                row, backup, outcome, answer, answer.path(), answer.hops(), price, answer.refusal(), null);
     }
 
-    static BookingResult of(ScheduleRow row, String requestId, Quote quote) {
-        return new BookingResult(
-                row,
-                requestId,
-                quote.available() ? Outcome.AVAILABLE : Outcome.UNAVAILABLE,
-                null,
-                quote.path(),
-                quote.hops(),
-                Objects.requireNonNullElse(quote.totalMicros(), 0L),
-                quote.refusal(),
-                null);
+    static BookingResult of(ScheduleRow row, boolean backup, List<Quote> parts) {
+        Quote quote = parts.getFirst();
+        Outcome outcome = quote.available() ? Outcome.AVAILABLE : Outcome.UNAVAILABLE;
+        long price = parts.stream()
+                .mapToLong(part -> Objects.requireNonNullElse(part.totalMicros(), 0L))
+                .sum();
+        return new BookingResult(row, backup, outcome, null, quote.path(), quote.hops(), price, quote.refusal(), null);
     }
 
-    static BookingResult of(ScheduleRow row, String requestId, Outcome outcome, @Nullable String error) {
-        return new BookingResult(row, requestId, outcome, null, List.of(), List.of(), 0, null, error);
+    static BookingResult of(ScheduleRow row, boolean backup, Outcome outcome, @Nullable String detail) {
+        return new BookingResult(row, backup, outcome, null, List.of(), List.of(), 0, null, detail);
+    }
+
+    static BookingResult of(ScheduleRow row, @Nullable Refusal refusal) {
+        return new BookingResult(row, false, Outcome.REFUSED, null, List.of(), List.of(), 0, refusal, null);
+    }
+
+    /** Returns this result of a new primary, and that of its backup, which only a successful primary gets. */
+    List<BookingResult> addBackup(Supplier<BookingResult> requestBackup) {
+        if (!row.backup()) {
+            return List.of(this);
+        }
+        String cause = "the primary is " + outcome.getLabel();
+        return List.of(this, isSuccessful() ? requestBackup.get() : of(row, true, Outcome.SKIPPED, cause));
+    }
+
+    static List<BookingResult> listFailures(ScheduleRow row, Outcome outcome, @Nullable String detail) {
+        return listRoles(row.backup(), backup -> of(row, backup, outcome, detail));
+    }
+
+    /** Calls {@code createResult} with false for the primary, and with true if {@code hasBackup}. */
+    static List<BookingResult> listRoles(boolean hasBackup, Function<Boolean, BookingResult> createResult) {
+        return Stream.of(false, true).limit(hasBackup ? 2 : 1).map(createResult).toList();
+    }
+
+    /** Returns the results of the primary and of any backup of {@code feed}, each with the price of all its reservations. */
+    static List<BookingResult> listResults(ScheduleRow row, Feed feed) {
+        return listRoles(feed.backup(), backup -> of(row, backup, feed));
+    }
+
+    static BookingResult of(ScheduleRow row, boolean backup, Feed feed) {
+        String role = backup ? "backup" : "primary";
+        String health = feed.health().equals("ok") ? null : feed.feedId() + " is " + feed.health();
+        List<Reservation> parts = feed.reservations().stream()
+                .filter(part -> part.isBooked() && role.equals(part.role()))
+                .toList();
+        if (parts.isEmpty()) {
+            return of(row, backup, Outcome.RELEASED, "the " + role + " of " + feed.feedId() + " was released");
+        }
+        Reservation current = parts.stream()
+                .filter(part -> !"ended".equals(part.state()))
+                .findFirst()
+                .orElse(parts.getLast());
+        long totalMicros = parts.stream()
+                .mapToLong(part -> Objects.requireNonNullElse(part.totalMicros(), 0L))
+                .sum();
+        return new BookingResult(
+                row, backup, Outcome.CONFIRMED, current, current.path(), current.hops(), totalMicros, null, health);
+    }
+
+    /** Explains why {@code requestId}, which is used but is not the row's feed or backup, cannot book the row. */
+    static BookingResult fetchEarlierResult(ScheduleRow row, boolean backup, BrokerClient origin, String requestId) {
+        Reservation earlier;
+        try {
+            earlier = Lookups.fetchSuccessor(origin, requestId);
+        } catch (WrittenOffException failure) {
+            return of(row, backup, Outcome.WRITTEN_OFF, failure.getMessage());
+        }
+        if (earlier.outcome() == Reservation.Outcome.PENDING
+                || (earlier.isBooked() && !backup && earlier.feedId().equals(requestId))) {
+            return of(row, backup, Outcome.UNKNOWN, "an earlier request with this request_id was still pending");
+        }
+        if (earlier.isBooked()) {
+            String error = requestId + " is part of the feed " + earlier.feedId() + "; use that ID, or a new one";
+            return of(row, backup, Outcome.CHANGED, error);
+        }
+        boolean sameValues = List.of(row.source(), row.destination(), row.mbps(), row.start(), row.end())
+                .equals(List.of(
+                        earlier.source(), earlier.destination(), earlier.mbps(), earlier.start(), earlier.end()));
+        String error = requestId + " was used with other values; run again with --sync, or use a new request_id";
+        return backup || sameValues ? of(row, backup, earlier) : of(row, false, Outcome.CHANGED, error);
+    }
+
+    /** Returns the ID in the results file. */
+    String requestId() {
+        return row.requestId() + (backup ? ScheduleRow.BACKUP_SUFFIX : "");
     }
 
     boolean isSuccessful() {

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.support.text.InvalidValueException;
+import io.bwbroker.cli.support.text.ValueParser;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -10,10 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the cells of {@code table}, and adds their errors to {@code errors}. */
 final class CellReader {
     private static final int MAX_CELL_LENGTH = 200;
-
-    interface Parser<T> {
-        T parse(String cell) throws InvalidValueException;
-    }
 
     private final Table table;
     private final RowErrors errors;
@@ -37,7 +34,7 @@ final class CellReader {
     }
 
     /** Returns null after an error. An empty cell is one. */
-    <T> @Nullable T parseCell(Row row, Column column, Parser<T> parser) {
+    <T> @Nullable T parseCell(Row row, Column column, ValueParser<T> parser) {
         String cell = getCell(row, column);
         String name = table.header().getName(column);
         if (cell.isEmpty()) {
@@ -55,7 +52,7 @@ final class CellReader {
     }
 
     /** Returns null for an empty cell, and after an error. */
-    <T> @Nullable T parseOptionalCell(Row row, Column column, Parser<T> parser) {
+    <T> @Nullable T parseOptionalCell(Row row, Column column, ValueParser<T> parser) {
         return getCell(row, column).isEmpty() ? null : parseCell(row, column, parser);
     }
 

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the columns that describe no part of a feed into labels. */
 final class LabelColumns {
-    /** Starts the names of the labels that {@code book} sets itself. */
-    static final String RESERVED_PREFIX = "book.";
 
     /** A reservation has at most 16 labels, two of which are reserved. */
     static final int MAX_COUNT = 14;
@@ -39,7 +37,7 @@ final class LabelColumns {
             int index = table.header().getRow().cells().indexOf(heading);
             if (indexesByName.size() < MAX_COUNT
                     && Identifiers.isValidName(name)
-                    && !name.startsWith(RESERVED_PREFIX)
+                    && !name.startsWith(Labels.RESERVED_PREFIX)
                     && !indexesByName.containsKey(name)
                     && table.rows().stream().allMatch(row -> isValidValue(getValue(row, index)))) {
                 indexesByName.put(name, index);

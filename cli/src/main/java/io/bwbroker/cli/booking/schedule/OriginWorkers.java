@@ -23,23 +23,10 @@ final class OriginWorkers {
     private OriginWorkers() {}
 
     /**
-     * Calls {@code task} for the rows of each origin in file order. A worker stops when {@code task} returns false, so
-     * an origin that is down costs one timeout, and its remaining rows are skipped.
+     * Calls {@code task} for the items of each origin in order. A worker stops when {@code task} returns false, so
+     * an origin that is down costs one timeout, and its remaining items are skipped. An item has about
+     * {@code requestsPerItem} reservations; an origin sheds what waits too long, and delays its retry.
      */
-    static void run(List<ScheduleRow> rows, FederationClient federation, BiPredicate<ScheduleRow, BrokerClient> task) {
-        run(rows, row -> federation.findOrigin(row.source()), federation, task);
-    }
-
-    /** As the method for rows, for any {@code items} with an origin. */
-    static <T> void run(
-            List<T> items,
-            Function<T, String> getOrigin,
-            FederationClient federation,
-            BiPredicate<T, BrokerClient> task) {
-        run(items, getOrigin, 1, federation, task);
-    }
-
-    /** For items of about {@code requestsPerItem} reservations. An origin sheds what waits too long, and delays its retry. */
     static <T> void run(
             List<T> items,
             Function<T, String> getOrigin,

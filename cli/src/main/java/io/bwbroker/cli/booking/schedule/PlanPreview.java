@@ -1,22 +1,20 @@
 package io.bwbroker.cli.booking.schedule;
 
-import io.bwbroker.cli.booking.PriceLimits;
+import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import io.bwbroker.client.Quote;
 import io.bwbroker.client.RejectedException;
-import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import java.io.PrintWriter;
-import java.time.Instant;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,135 +22,141 @@ import org.jspecify.annotations.Nullable;
 /** Quotes the steps of a plan, each by itself, and prints them with their cost. */
 final class PlanPreview {
     private final FederationClient federation;
-    private final ExistingBookings existing;
     private final BookingPlan plan;
-    private final ZoneId zone;
-    private final Map<String, BookingResult> resultsByFeedId = new ConcurrentHashMap<>();
-    private final Map<String, Long> costsByFeedId = new ConcurrentHashMap<>();
-    private final Map<String, Long> costsByReleasedId = new ConcurrentHashMap<>();
+    private final ScheduleComparison.Options options;
+    private final Map<String, List<BookingResult>> resultsByRowId = new ConcurrentHashMap<>();
+    private final Map<String, Long> costsByRowId = new ConcurrentHashMap<>();
+    private final Map<Feed, Long> costsByRelease = new ConcurrentHashMap<>();
 
-    PlanPreview(FederationClient federation, ExistingBookings existing, BookingPlan plan, ZoneId zone) {
-        this.zone = zone;
+    PlanPreview(FederationClient federation, BookingPlan plan, ScheduleComparison.Options options) {
         this.federation = federation;
-        this.existing = existing;
         this.plan = plan;
+        this.options = options;
     }
 
-    /** Returns the quotes of all steps. It throws if an origin does not answer. */
+    /** Returns the quotes of all steps. It throws if an origin does not state a refund. */
     List<BookingResult> fetchQuotes() {
-        OriginWorkers.run(plan.batches(), BookingPlan.Batch::origin, federation, (batch, origin) -> {
-            batch.streamSteps().forEach(step -> resultsByFeedId.put(step.feedId(), quoteStep(batch.origin(), step)));
+        OriginWorkers.run(plan.batches(), BookingPlan.Batch::origin, 1, federation, (batch, origin) -> {
+            batch.releases()
+                    .forEach(feed -> costsByRelease.put(
+                            feed,
+                            -federation
+                                    .getClient(feed.origin())
+                                    .getFeedRefund(feed.feedId())
+                                    .creditMicros()));
+            for (Step step : batch.steps()) {
+                try {
+                    resultsByRowId.put(step.target().requestId(), quoteStep(origin, step));
+                } catch (RejectedException failure) {
+                    resultsByRowId.put(
+                            step.target().requestId(),
+                            BookingResult.listFailures(step.target(), Outcome.of(failure), failure.getMessage()));
+                }
+            }
             return true;
         });
-        OriginWorkers.run(listReleases(), Reservation::getOrigin, federation, (reservation, origin) -> {
-            costsByReleasedId.put(
-                    reservation.reservationId(),
-                    -origin.getRefund(reservation.requestId()).creditMicros());
-            return true;
-        });
-        return List.copyOf(resultsByFeedId.values());
+        return resultsByRowId.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Prints the costs only after {@link #fetchQuotes}. */
-    void print(PrintWriter output) {
+    /** Prints the costs only after {@link #fetchQuotes}. Returns whether the plan changes anything that a user sees. */
+    boolean printPlan(PrintWriter output) {
         String currency = federation.getDirectory().currency();
-        boolean quoted = !resultsByFeedId.isEmpty() || !costsByReleasedId.isEmpty();
+        boolean quoted = !resultsByRowId.isEmpty() || !costsByRelease.isEmpty();
         TextTable table = new TextTable("action", "feed", quoted ? currency : "", "details");
-        plan.streamSteps()
-                .forEach(step -> table.addRow(
-                        step.isAddition() ? "add" : "change",
-                        step.feedId(),
-                        formatCost(costsByFeedId.get(step.feedId())),
-                        describeStep(step)));
-        List<Reservation> releases = listReleases();
-        releases.forEach(reservation -> table.addRow(
+        long additionCount =
+                plan.streamSteps().filter(step -> step.feed() == null).count();
+        long stepCount = 0;
+        for (Step step : plan.streamSteps().toList()) {
+            String rowId = step.target().requestId();
+            String change = step.describeChange(options.zone());
+            if (!change.isEmpty()) {
+                stepCount++;
+                table.addRow(
+                        step.feed() == null ? "add" : "change",
+                        rowId,
+                        formatCost(costsByRowId.get(rowId)),
+                        change + describeFailure(rowId));
+            }
+        }
+        List<Feed> releases = plan.listReleases();
+        releases.forEach(feed -> table.addRow(
                 "release",
-                reservation.requestId(),
-                formatCost(costsByReleasedId.get(reservation.reservationId())),
-                describeFeed(
-                        reservation.source(),
-                        reservation.destination(),
-                        reservation.mbps(),
-                        reservation.start(),
-                        reservation.end())));
-        if (!plan.isEmpty()) {
+                feed.feedId(),
+                formatCost(costsByRelease.get(feed)),
+                ScheduleRow.of(feed).describeService(options.zone())));
+        boolean hasChanges = stepCount + releases.size() > 0;
+        if (hasChanges) {
             table.print(output, "");
         }
         plan.notes().forEach(note -> output.println(Formats.escapeControlCharacters("Note: " + note)));
-        if (!resultsByFeedId.values().stream().allMatch(BookingResult::isSuccessful)) {
+        if (!resultsByRowId.values().stream().flatMap(List::stream).allMatch(BookingResult::isSuccessful)) {
             output.println(
                     "Note: a step that is not available now is still tried, since the others may free room for it. Its cost is not in the total.");
         }
-        long additionCount = plan.streamSteps().filter(Step::isAddition).count();
         output.println("Plan: %s to add, %s to change, %s to release%s"
                 .formatted(
                         additionCount,
-                        plan.streamSteps().count() - additionCount,
+                        stepCount - additionCount,
                         releases.size(),
                         quoted
                                 ? "; quoted cost: "
                                         + Formats.formatTotal(
                                                 Stream.concat(
-                                                        costsByFeedId.values().stream(),
-                                                        costsByReleasedId.values().stream()),
+                                                        costsByRowId.values().stream(),
+                                                        costsByRelease.values().stream()),
                                                 currency)
                                 : ""));
         output.flush();
+        return hasChanges;
     }
 
-    private List<Reservation> listReleases() {
-        return Stream.concat(plan.removals().stream(), plan.streamSteps().flatMap(step -> step.superseded().stream()))
-                .toList();
-    }
-
-    private BookingResult quoteStep(String origin, Step step) {
-        ReservationRequest.Builder request = step.createRequest(Instant.now());
-        if (step.primaryId() != null && step.replaced() == null) {
-            BookingResult quotedPrimary = resultsByFeedId.get(step.primaryId());
-            Reservation bookedPrimary = existing.find(origin, step.primaryId());
-            if (quotedPrimary != null && !quotedPrimary.isSuccessful()) {
-                return BookingResult.of(step.row(), step.feedId(), Outcome.SKIPPED, "the primary is unavailable");
-            }
-            request.diverseFromPath(
-                    quotedPrimary != null
-                            ? quotedPrimary.path()
-                            : Objects.requireNonNull(bookedPrimary).path());
+    private List<BookingResult> quoteStep(BrokerClient origin, Step step) {
+        ScheduleRow row = step.target();
+        if (step.feed() != null) {
+            return splitQuote(origin.quoteRevision(step.feed().feedId(), step.createRevision()), row, step.feed());
         }
-        try {
-            Quote quote = PriceLimits.quoteAndRaiseLimit(federation.getClient(origin), request);
-            if (quote.available()) {
-                costsByFeedId.put(step.feedId(), quote.getNetMicros());
-            }
-            return BookingResult.of(step.row(), step.feedId(), quote);
-        } catch (RejectedException failure) {
-            return BookingResult.of(step.row(), step.feedId(), Outcome.REJECTED, failure.getMessage());
-        }
+        BookingResult primary = !options.sync() && Lookups.isUsed(origin, row.requestId())
+                ? BookingResult.fetchEarlierResult(row, false, origin, row.requestId())
+                : recordQuote(
+                        row,
+                        false,
+                        origin.quote(
+                                row.createRequest().protectable(row.backup()).build()));
+        ReservationRequest.Builder backup = row.createRequest().diverseFromPath(primary.path());
+        return primary.addBackup(() -> recordQuote(row, true, origin.quote(backup.build())));
     }
 
-    private String describeStep(Step step) {
-        ScheduleRow row = step.row();
-        Reservation old = step.replaced();
-        List<String> differences = old == null ? List.of() : row.listChanges(old, zone);
-        String text = old == null
-                ? describeFeed(row.source(), row.destination(), row.mbps(), row.start(), row.end())
-                : differences.isEmpty() ? "labels or path only" : String.join("; ", differences);
-        BookingResult result = resultsByFeedId.get(step.feedId());
-        if (result == null || result.isSuccessful()) {
-            return text;
-        }
-        return text + " (not available now: "
-                + (result.refusal() == null ? result.error() : ReservationPrinter.describeRefusal(result.refusal()))
-                + ")";
+    /** A primary or backup for which nothing would be bought has its present result. */
+    private List<BookingResult> splitQuote(Quote quote, ScheduleRow row, Feed feed) {
+        BookingResult whole = recordQuote(row, false, quote);
+        return !quote.available()
+                ? List.of(whole)
+                : BookingResult.listRoles(row.backup(), backup -> {
+                    List<Quote> parts = quote.reservations().stream()
+                            .filter(part -> "backup".equals(part.role()) == backup)
+                            .toList();
+                    return parts.isEmpty() ? BookingResult.of(row, backup, feed) : BookingResult.of(row, backup, parts);
+                });
     }
 
-    private String describeFeed(String source, String destination, long mbps, Instant start, Instant end) {
-        return "%s -> %s, %s Gbps, %s to %s"
-                .formatted(
-                        source,
-                        destination,
-                        Formats.formatGbps(mbps),
-                        Formats.formatTime(start, zone),
-                        Formats.formatTime(end, zone));
+    private BookingResult recordQuote(ScheduleRow row, boolean backup, Quote quote) {
+        if (quote.available()) {
+            costsByRowId.merge(row.requestId(), quote.getNetMicros(), Long::sum);
+        }
+        return BookingResult.of(row, backup, List.of(quote));
+    }
+
+    private String describeFailure(String rowId) {
+        return resultsByRowId.getOrDefault(rowId, List.of()).stream()
+                .filter(result -> !result.isSuccessful())
+                .findFirst()
+                .map(result -> " (%snot available now: %s)"
+                        .formatted(
+                                result.backup() ? "backup " : "",
+                                result.refusal() == null
+                                        ? result.detail()
+                                        : ReservationPrinter.describeRefusal(result.refusal())))
+                .orElse("");
     }
 
     private static @Nullable String formatCost(@Nullable Long micros) {

@@ -182,7 +182,7 @@ final class ScheduleParser {
         Long maxPriceMicros = cells.parseOptionalCell(row, Column.MAX_PRICE, this::parsePrice);
         Integer reroutePercent = cells.parseOptionalCell(row, Column.REROUTE_PERCENT, Quantities::parsePercent);
         if (requestId != null && registerRequestId(row, requestId) && backup) {
-            registerRequestId(row, requestId + BookCommand.BACKUP_SUFFIX);
+            registerRequestId(row, requestId + ScheduleRow.BACKUP_SUFFIX);
         }
         if (interval != null && !interval.end().isAfter(interval.start())) {
             errors.addFormatted(row.number(), "end %s is not after start %s", interval.end(), interval.start());
@@ -212,7 +212,7 @@ final class ScheduleParser {
         if (firstRowNumber != null) {
             errors.add(
                     row.number(),
-                    requestId.endsWith(BookCommand.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
+                    requestId.endsWith(ScheduleRow.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
                     "request_id '%s' is a duplicate of row %d; give each feed its own ID"
                             .formatted(requestId, firstRowNumber));
         } else if (!Identifiers.isValidRequestId(requestId)) {

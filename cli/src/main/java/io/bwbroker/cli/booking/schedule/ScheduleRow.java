@@ -1,15 +1,19 @@
 package io.bwbroker.cli.booking.schedule;
 
 import io.bwbroker.cli.support.text.Formats;
-import io.bwbroker.client.Reservation;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.ReservationRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One feed of a schedule. {@code number} is its row in the file, counted from 1 with title and empty rows. */
@@ -25,19 +29,27 @@ record ScheduleRow(
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,
         Map<String, String> labels) {
-    /** The longest delay between the arrival of a replacement and a start that counts as "from now". */
-    private static final Duration MAX_SETUP_DELAY = Duration.ofSeconds(1);
+    static final String BACKUP_SUFFIX = ":backup";
 
-    ScheduleRow(
-            long number,
-            String requestId,
-            String source,
-            String destination,
-            long mbps,
-            Instant start,
-            Instant end,
-            boolean backup) {
-        this(number, requestId, source, destination, mbps, start, end, backup, null, null, Map.of());
+    /** What the carriers sell. */
+    static final List<String> SERVICE_COLUMNS = List.of("source", "destination", "gbps", "start", "end");
+
+    static final List<String> COLUMNS = List.of(
+            "source", "destination", "gbps", "start", "end", "backup", "max price", "reroute percent", "labels");
+
+    static ScheduleRow of(Feed feed) {
+        return new ScheduleRow(
+                0,
+                feed.feedId(),
+                feed.source(),
+                feed.destination(),
+                feed.mbps(),
+                feed.start(),
+                feed.end(),
+                feed.backup(),
+                feed.maxPriceMicros(),
+                feed.reroutePercent(),
+                feed.labels());
     }
 
     ScheduleRow withLabels(Map<String, String> newLabels) {
@@ -55,6 +67,12 @@ record ScheduleRow(
                 newLabels);
     }
 
+    ScheduleRow withLabel(String name, String value) {
+        Map<String, String> newLabels = new HashMap<>(labels);
+        newLabels.put(name, value);
+        return withLabels(newLabels);
+    }
+
     ScheduleRow withSites(String newSource, String newDestination) {
         return new ScheduleRow(
                 number,
@@ -70,54 +88,52 @@ record ScheduleRow(
                 labels);
     }
 
-    String getBackupRequestId() {
-        return requestId + BookCommand.BACKUP_SUFFIX;
+    ScheduleRow withEndAndBackup(Instant newEnd, boolean newBackup) {
+        return new ScheduleRow(
+                number,
+                requestId,
+                source,
+                destination,
+                mbps,
+                start,
+                newEnd,
+                newBackup,
+                maxPriceMicros,
+                reroutePercent,
+                labels);
     }
 
-    /** Returns a phrase such as "gbps 6, not 8" for each value in which {@code reservation} differs from this row. */
-    List<String> listDifferences(Reservation reservation, ZoneId zone) {
-        return describeDifferences(reservation, "%s %s, not %s", zone);
+    Duration getDuration() {
+        return Duration.between(start, end);
     }
 
-    /** As {@link #listDifferences}, with phrases such as "gbps 6 -> 8". */
-    List<String> listChanges(Reservation reservation, ZoneId zone) {
-        return describeDifferences(reservation, "%s %s -> %s", zone);
+    boolean hasSameService(ScheduleRow other) {
+        return source.equals(other.source)
+                && destination.equals(other.destination)
+                && mbps == other.mbps
+                && start.equals(other.start)
+                && end.equals(other.end);
     }
 
-    private List<String> describeDifferences(Reservation reservation, String format, ZoneId zone) {
-        return Stream.of(
-                        describeDifference(format, "source", reservation.source(), source),
-                        describeDifference(format, "destination", reservation.destination(), destination),
-                        describeDifference(
-                                format, "gbps", Formats.formatGbps(reservation.mbps()), Formats.formatGbps(mbps)),
-                        describeTimes(
-                                format,
-                                "start",
-                                isContinuation(reservation) ? start : reservation.start(),
-                                start,
-                                zone),
-                        describeTimes(format, "end", reservation.end(), end, zone))
-                .flatMap(Optional::stream)
-                .toList();
+    /** Formats the column, the value in {@code old} and the value in this row, for each column in which they differ. */
+    String describeDifferences(ScheduleRow old, String format, ZoneId zone) {
+        List<String> oldValues = old.formatValues(zone);
+        List<String> values = formatValues(zone);
+        return IntStream.range(0, COLUMNS.size())
+                .filter(index -> !oldValues.get(index).equals(values.get(index)))
+                .mapToObj(index -> format.formatted(COLUMNS.get(index), oldValues.get(index), values.get(index)))
+                .collect(Collectors.joining("; "));
     }
 
-    /** A feed that was replaced while it ran starts at the time of that change. */
-    private boolean isContinuation(Reservation reservation) {
-        return reservation.replaces() != null
-                && start.isBefore(reservation.start())
-                && !reservation.start().isAfter(reservation.createdAt().plus(MAX_SETUP_DELAY));
-    }
-
-    private static Optional<String> describeTimes(
-            String format, String column, Instant recorded, Instant expected, ZoneId zone) {
-        return recorded.equals(expected)
-                ? Optional.empty()
-                : describeDifference(
-                        format, column, Formats.formatTime(recorded, zone), Formats.formatTime(expected, zone));
-    }
-
-    private static Optional<String> describeDifference(String format, String column, Object recorded, Object expected) {
-        return recorded.equals(expected) ? Optional.empty() : Optional.of(format.formatted(column, recorded, expected));
+    String describeService(ZoneId zone) {
+        return "%s -> %s, %s Gbps, %s to %s%s"
+                .formatted(
+                        source,
+                        destination,
+                        Formats.formatGbps(mbps),
+                        Formats.formatTime(start, zone),
+                        Formats.formatTime(end, zone),
+                        backup ? ", with a backup" : "");
     }
 
     ReservationRequest.Builder createRequest() {
@@ -125,6 +141,40 @@ record ScheduleRow(
                 .start(start)
                 .end(end)
                 .maxPriceMicros(maxPriceMicros)
+                .reroutePercent(reroutePercent)
                 .labels(labels);
+    }
+
+    /** Returns the fields in which this row differs from {@code feed}, and the labels. */
+    FeedRevision createRevision(Feed feed) {
+        FeedRevision revision = FeedRevision.EMPTY.withLabels(labels);
+        revision = source.equals(feed.source()) ? revision : revision.withSource(source);
+        revision = destination.equals(feed.destination()) ? revision : revision.withDestination(destination);
+        revision = mbps == feed.mbps() ? revision : revision.withMbps(mbps);
+        revision = start.equals(feed.start()) && end.equals(feed.end())
+                ? revision
+                : revision.withStart(start).withEnd(end);
+        revision = backup == feed.backup() ? revision : revision.withBackup(backup);
+        // Single reservations of the feed can have limits of their own, which a purchase must also replace.
+        revision = hasSameService(of(feed)) && Objects.equals(maxPriceMicros, feed.maxPriceMicros())
+                ? revision
+                : revision.withMaxPriceMicros(maxPriceMicros);
+        return Objects.equals(reroutePercent, feed.reroutePercent())
+                ? revision
+                : revision.withReroutePercent(reroutePercent);
+    }
+
+    /** Returns the values of {@link #COLUMNS}. {@link AppliedRow} stores them, so another format needs a new version there. */
+    List<String> formatValues(ZoneId zone) {
+        return List.of(
+                source,
+                destination,
+                Formats.formatGbps(mbps),
+                Formats.formatTime(start, zone),
+                Formats.formatTime(end, zone),
+                backup ? "yes" : "no",
+                maxPriceMicros == null ? "none" : Formats.formatAmount(maxPriceMicros),
+                Objects.toString(reroutePercent, "none"),
+                "[" + Labels.formatLabels(labels) + "]");
     }
 }

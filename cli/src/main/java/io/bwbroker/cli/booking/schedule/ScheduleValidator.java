@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
 import java.time.Duration;
@@ -60,9 +61,12 @@ final class ScheduleValidator {
     }
 
     /** A row that an earlier run has sent stays valid after its start. */
-    static void validatePastRows(List<ScheduleRow> rows, ExistingBookings existing, Instant now, RowErrors errors) {
+    static void validatePastRows(
+            List<ScheduleRow> rows, BookedFeeds booked, FederationClient federation, Instant now, RowErrors errors) {
         for (ScheduleRow row : rows) {
-            if (!existing.isAbsent(row.requestId())) {
+            boolean past =
+                    row.start().isBefore(now.minus(MAX_START_AGE)) || !row.end().isAfter(now);
+            if (!past || !booked.isAbsent(row.requestId()) || isSent(row, federation)) {
                 continue;
             }
             if (row.start().isBefore(now.minus(MAX_START_AGE))) {
@@ -71,10 +75,17 @@ final class ScheduleValidator {
                         "start %s is more than %d minutes in the past",
                         row.start(),
                         MAX_START_AGE.toMinutes());
-            } else if (!row.end().isAfter(now)) {
+            } else {
                 errors.addFormatted(row.number(), "end %s is in the past", row.end());
             }
         }
+    }
+
+    private static boolean isSent(ScheduleRow row, FederationClient federation) {
+        return federation.getDirectory().sites().stream()
+                .filter(site -> site.id().equals(row.source()))
+                .map(site -> federation.getClientsByOrigin().get(site.domain()))
+                .anyMatch(origin -> origin != null && Lookups.isUsed(origin, row.requestId()));
     }
 
     private static String normalizeSite(String site) {

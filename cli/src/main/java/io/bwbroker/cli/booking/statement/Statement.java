@@ -71,7 +71,8 @@ public final class Statement {
     }
 
     public synchronized void add(Reservation reservation) {
-        if (reservation.outcome() == Reservation.Outcome.PENDING || "releasing".equals(reservation.state())) {
+        boolean pending = reservation.outcome() == Reservation.Outcome.PENDING && !reservation.writtenOff();
+        if (pending || "releasing".equals(reservation.state())) {
             unsettledCount++;
         }
         if (reservation.isConfirmed()) {

@@ -45,7 +45,8 @@ public final class StatementCommand implements Callable<Integer> {
         Statement statement = new Statement(new Statement.Options(
                 periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
-            statement.addFromOrigins(federation, origin -> labelOptions.listMatches(origin, ReservationFilter.ALL));
+            statement.addFromOrigins(
+                    federation, origin -> labelOptions.listReservations(origin, ReservationFilter.ALL));
             statement.write(
                     command.commandLine().getOut(), federation.getDirectory().currency());
         }

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and prints the labels of reservations. */
 public final class Labels {
+    /** Starts the names of the labels that {@code book} sets for itself. */
+    public static final String RESERVED_PREFIX = "book.";
+
+    public static final String SCHEDULE = RESERVED_PREFIX + "schedule";
+
     private Labels() {}
 
     /** Turns a column's heading such as "Cost Centre" into a label name. The result may still be invalid. */
@@ -25,9 +30,11 @@ public final class Labels {
         return labels.getOrDefault(name, labels.get(normalizeName(name)));
     }
 
+    /** Omits the reserved labels. */
     public static String formatLabels(Map<String, String> labels) {
         return new TreeMap<>(labels)
                 .entrySet().stream()
+                        .filter(label -> !label.getKey().startsWith(RESERVED_PREFIX))
                         .map(label -> label.getKey() + ":" + label.getValue())
                         .collect(Collectors.joining(", "));
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A picocli mixin with the options that select a billing period. */
+/** A picocli mixin with the options that select a period. */
 public final class PeriodOptions {
     /** The interval {@code [start, end)}. A null bound leaves that side unbounded. */
     public record Period(@Nullable Instant start, @Nullable Instant end) {

@@ -1,6 +1,5 @@
 package io.bwbroker.cli.support.text;
 
-import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.TimeParser.DateOrder;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -32,19 +31,11 @@ public final class TimeOptions {
 
     /** Reads {@code text}, the value of {@code option}, as a time. Null gives null. */
     public @Nullable Instant parseTime(String option, @Nullable String text) {
-        try {
-            return text == null ? null : createParser().parseTime(text);
-        } catch (InvalidValueException failure) {
-            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
-        }
+        return ValueParser.parseOption(option, text, createParser()::parseTime);
     }
 
     /** As {@link #parseTime}, but a date alone means the start of that day. */
     public @Nullable Instant parseTimeOrDate(String option, @Nullable String text) {
-        try {
-            return text == null ? null : createParser().parseTimeOrDate(text);
-        } catch (InvalidValueException failure) {
-            throw new CommandException(option + " '" + text + "' " + failure.getMessage(), failure);
-        }
+        return ValueParser.parseOption(option, text, createParser()::parseTimeOrDate);
     }
 }

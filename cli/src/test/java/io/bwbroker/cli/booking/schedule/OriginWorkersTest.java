@@ -28,14 +28,17 @@ class OriginWorkersTest {
                         1,
                         Instant.MIN,
                         Instant.MAX,
-                        false))
+                        false,
+                        null,
+                        null,
+                        Map.of()))
                 .toList();
         Map<String, Integer> rowCountsBySource = new ConcurrentHashMap<>();
 
         try (var federation = new FederationClient(
                 Map.of("a", new BrokerClient(endpoint, "token"), "b", new BrokerClient(endpoint, "token")),
                 Map.of("up", "a", "down", "b"))) {
-            OriginWorkers.run(rows, federation, (row, _) -> {
+            OriginWorkers.run(rows, row -> federation.findOrigin(row.source()), 1, federation, (row, _) -> {
                 rowCountsBySource.merge(row.source(), 1, Integer::sum);
                 return row.source().equals("up");
             });

@@ -213,7 +213,10 @@ class PublishedSheetTest {
                         2970,
                         Instant.parse("2028-03-04T22:45:00Z"),
                         Instant.parse("2028-03-05T01:15:00Z"),
-                        true));
+                        true,
+                        null,
+                        null,
+                        Map.of()));
         assertThat(errors.listMessages()).isEmpty();
     }
 

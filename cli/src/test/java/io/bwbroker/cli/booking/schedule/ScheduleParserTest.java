@@ -36,7 +36,7 @@ class ScheduleParserTest {
                         + ";\"two\r\nlines; here\";2,5 Gbps;b;a\u00A0;m1;Yes;\r\n;;;\r\n";
 
         assertThat(parseRows(text.getBytes(UTF_8), null))
-                .containsExactly(new ScheduleRow(6, "m1", "a", "b", 2500, START, END, true));
+                .containsExactly(new ScheduleRow(6, "m1", "a", "b", 2500, START, END, true, null, null, Map.of()));
         assertThat(errors.listMessages()).isEmpty();
     }
 
@@ -45,7 +45,7 @@ class ScheduleParserTest {
         String text = ("\uFEFF" + HEADER + "m1,a,b,1.485," + TIMES + ",").replace(',', '\t');
 
         assertThat(parseRows(text.getBytes(UTF_16LE), null))
-                .containsExactly(new ScheduleRow(2, "m1", "a", "b", 1485, START, END, false));
+                .containsExactly(new ScheduleRow(2, "m1", "a", "b", 1485, START, END, false, null, null, Map.of()));
     }
 
     @ParameterizedTest

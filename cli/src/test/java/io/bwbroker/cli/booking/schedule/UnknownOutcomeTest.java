@@ -29,20 +29,29 @@ class UnknownOutcomeTest {
         Instant start = Instant.now().plusSeconds(3600);
         List<ScheduleRow> rows = IntStream.range(0, 300)
                 .mapToObj(index -> new ScheduleRow(
-                        index, "r" + index, "stadium", "studio", 1, start, start.plusSeconds(60), index == 0))
+                        index,
+                        "r" + index,
+                        "stadium",
+                        "studio",
+                        1,
+                        start,
+                        start.plusSeconds(60),
+                        index == 0,
+                        null,
+                        null,
+                        Map.of()))
                 .toList();
-        var existing =
-                new ExistingBookings(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), true);
+        var booked =
+                new BookedFeeds(new OriginResults<>(new TreeMap<>(Map.of("a", Map.of())), new TreeMap<>()), Map.of());
         var endpoint = new DomainEndpoint("a", List.of(URI.create("https://127.0.0.1:1")), Path.of("ca.pem"));
         var federation = new FederationClient(Map.of("a", new BrokerClient(endpoint, "token")), Map.of("stadium", "a"));
         // A closed client opens no connection, and ends each call as a timeout does.
         federation.close();
 
-        var options = new BookingPlanner.Options("schedule", null, true, Set.of(), ZoneOffset.UTC);
-        List<BookingResult> results = sync
-                ? new PlanExecutor(federation, existing, rows)
-                        .applyPlan(new BookingPlanner(federation, existing, options).createPlan(rows))
-                : new ScheduleBooker(federation, existing, false, ZoneOffset.UTC).bookRows(rows, () -> {});
+        var options = new ScheduleComparison.Options(null, sync, false, ZoneOffset.UTC);
+        BookingPlan plan = new ScheduleComparison(federation, booked, new Schedule("schedule", List.of()), options)
+                .createPlan(rows);
+        List<BookingResult> results = new BatchSender(federation, sync, Set.of(), () -> {}).applyPlan(plan);
 
         var report = new BookingReport(results, "EUR");
         StringWriter output = new StringWriter();
@@ -50,7 +59,11 @@ class UnknownOutcomeTest {
         report.writeResults(output);
         assertThat(report.getExitCode()).isEqualTo(2);
         assertThat(output.toString())
-                .contains("1 skipped, 256 unknown, 44 not_sent", "Total price: 0.00 EUR", "Run the same command again")
-                .contains("0,r0,unknown,", "0,r0:backup,skipped,", "299,r299,not_sent,");
+                .contains(
+                        (sync ? "257" : "1 skipped, 256") + " unknown, 44 not_sent",
+                        "Total price: 0.00 EUR",
+                        "Run the same command again")
+                .contains(
+                        "0,r0,unknown,", sync ? "0,r0:backup,unknown," : "0,r0:backup,skipped,", "299,r299,not_sent,");
     }
 }

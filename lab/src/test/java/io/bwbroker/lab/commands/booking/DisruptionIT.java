@@ -76,8 +76,8 @@ class DisruptionIT {
             run("carrier terminate s/jelvane/" + successorId + " --domain a --reason unpaid");
             awaitText(log, "terminated " + successorId);
             assertThat(run("events --cursor " + cursor))
-                    .contains("terminated " + successorId)
-                    .doesNotContain("cup");
+                    .contains("terminated " + successorId + ", feed cup: termination in a")
+                    .hasLineCount(1);
             assertThat(run("get " + successorId)).containsPattern("termination in a .*: unpaid");
             assertThat(run("events --operator --domain a"))
                     .containsSubsequence("allocated s/jelvane/" + successorId, "sa -> at", "freed");

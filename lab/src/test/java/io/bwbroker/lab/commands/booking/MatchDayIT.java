@@ -11,7 +11,6 @@ import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.LedgerEntry;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.lab.cluster.TestCluster;
-import io.bwbroker.lab.commands.console.MatchDayTopology;
 import io.bwbroker.lab.load.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,7 +67,7 @@ class MatchDayIT {
         assertThat(runCommand(0, "release s/jelvane/extra").stdout()).contains("released", "credit");
         assertThat(runCommand(0, "list --state released").stdout())
                 .contains("s/jelvane/extra")
-                .doesNotContain("single");
+                .doesNotContain("s/jelvane/single");
         assertThat(runCommand(2, "release blocked").stderr()).contains("cannot be released");
         assertThat(runCommand(2, "get absent").stderr()).contains("no origin has a reservation");
         assertThat(runCommand(0, "directory").stdout()).contains("stadium", "s <-> a", "EUR");

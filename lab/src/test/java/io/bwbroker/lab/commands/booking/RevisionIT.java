@@ -69,7 +69,7 @@ class RevisionIT {
         assertThat(run(0, "book " + first + " --group-by Match")).contains("24 confirmed", "1140.00 EUR");
 
         assertThat(run(0, "book " + second + " --sync --group-by Match --dry-run"))
-                .contains("0 to add, 24 to change, 0 to release; quoted cost: 0.00 EUR");
+                .contains("0 to add, 12 to change, 0 to release; quoted cost: 0.00 EUR");
         assertThat(run(0, "book " + second + " --sync --group-by Match --yes"))
                 .contains("24 confirmed", "after credits: 0.00 EUR");
 
@@ -93,8 +93,9 @@ class RevisionIT {
         writeSchedule("week.csv", createRows("own", 2, "stadium", getTime(20, 12), "no"));
 
         assertThat(answerSync(file, "n").exitCode()).isEqualTo(2);
+        assertThat(answerSync(file, "y\nn").exitCode()).isEqualTo(2);
         assertThat(listBooked("own")).hasSize(5);
-        assertThat(answerSync(file, "y").stdout())
+        assertThat(answerSync(file, "y\ny").stdout())
                 .contains("3 to release; quoted cost: -108.00 EUR", "after credits: -108.00 EUR");
         assertThat(listBooked("own")).hasSize(2);
         assertThat(listBooked("other")).hasSize(2);
@@ -130,12 +131,14 @@ class RevisionIT {
         assertThat(run(0, "extend extra --label match:derby --duration 1h")).isEqualTo(extension);
 
         Path file = writeSchedule("derby.csv", createRows("derby", 2, "stadium", getTime(40, 14), "yes"));
-        assertThat(run(0, "book " + file + " --sync --yes")).contains("8 to change", "after credits: 0.00 EUR");
+        assertThat(run(0, "book " + file + " --sync --yes")).contains("2 to change", "after credits: 0.00 EUR");
         run(0, "extend penalties --label match:derby --duration 1h");
 
         assertThat(listBooked("derby").stream()
                         .collect(Collectors.groupingBy(Reservation::start, Collectors.counting())))
-                .isEqualTo(Map.of(getTime(40, 14), 4L, getTime(40, 17), 4L, getTime(40, 18), 4L));
+                .isEqualTo(Map.of(getTime(40, 14), 4L, getTime(40, 15), 4L, getTime(40, 18), 4L));
+        assertThat(listBooked("derby").stream().collect(Collectors.groupingBy(Reservation::end, Collectors.counting())))
+                .isEqualTo(Map.of(getTime(40, 15), 4L, getTime(40, 18), 4L, getTime(40, 19), 4L));
         assertThat(run(0, "book " + file + " --sync")).contains("0 to add, 0 to change, 0 to release");
     }
 
@@ -144,7 +147,8 @@ class RevisionIT {
         Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() - 60);
         run(0, "book " + writeSchedule("live.csv", createRows("live", 1, "stadium", start, "no")));
         Path file = writeSchedule("live.csv", createRows("live", 1, "arena", start, "no"));
-        run(0, "book " + file + " --sync --yes");
+        run(2, "book " + file + " --sync --yes");
+        run(0, "book " + file + " --sync --yes --allow-running");
         assertThat(listBooked("live")).extracting(Reservation::reservationId).containsExactly("a/jelvane/live-0");
 
         Files.writeString(file, Files.readString(file).replace(",6,", ",8,"));
@@ -183,8 +187,7 @@ class RevisionIT {
         assertThat(run(0, "quote --replaces one --gbps 2"))
                 .contains("difference 2.00 EUR", "s: 100% of the unused part of 2.00 EUR");
         assertThat(run(0, "reserve two --replaces one --gbps 2")).contains("difference 2.00 EUR", "match:one");
-        assertThat(InProcessCommand.run(cluster, 2, "release one").stderr())
-                .contains("replaced by two, which stays booked");
+        assertThat(run(0, "release one --dry-run")).contains("Refund now: 4.00 EUR");
         assertThat(run(0, "release two --dry-run")).contains("Refund now: 4.00 EUR");
         assertThat(run(0, "carrier statement --domain t")).containsPattern("\ns,neighbour,[1-9]\\d*,\\d+,0,0,");
     }
@@ -202,7 +205,7 @@ class RevisionIT {
                 "request_id,source,destination,gbps,start,duration\nold-0,stadium,studio,6,%s,3h"
                         .formatted(getTime(70, 12)));
         assertThat(run(0, "book " + file + " --sync --dry-run"))
-                .containsPattern("stay booked, such as .*old-1")
+                .contains("stay booked unless the results file of their run lists them")
                 .contains("0 to release");
 
         Files.writeString(directory.resolve("old.results.csv"), """
@@ -226,8 +229,8 @@ class RevisionIT {
 
         assertThat(run(0, "book " + file + " --sync --dry-run")).contains("quoted cost: 16.00 EUR");
         assertThat(run(0, "book " + file + " --sync --yes")).contains("after credits: 16.00 EUR");
-        assertThat(run(0, "list --label Match:limit --state scheduled --timezone Asia/Tokyo"))
-                .containsPattern("limit-0:r\\d +scheduled +stadium +studio +8 +\\S+T21:00:00\\+09:00");
+        assertThat(run(0, "list --feeds --label Match:limit --state scheduled --timezone Asia/Tokyo"))
+                .containsPattern("limit-0 +scheduled +ok +stadium +studio +8 +\\S+T21:00:00\\+09:00");
     }
 
     @Test

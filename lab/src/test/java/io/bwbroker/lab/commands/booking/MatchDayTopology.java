@@ -1,4 +1,4 @@
-package io.bwbroker.lab.commands.console;
+package io.bwbroker.lab.commands.booking;
 
 /**
  * A federation whose shortest path from stadium to studio, s-a-b-t, leaves no diverse path, although the pair s-a-d-e-t

@@ -1,0 +1,104 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
+import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.client.Feed;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A picocli mixin with the options that confirm a sync. {@code --yes} alone does not cover what a truncated file would cause. */
+final class SyncConsent {
+    private static final int DEFAULT_MAX_RELEASE_COUNT = 2;
+    private static final int DEFAULT_MAX_RELEASE_PERCENT = 20;
+    private static final int MAX_NAMED_COUNT = 10;
+
+    @Option(
+            names = {"--yes", "-y"},
+            description = "Apply --sync without quotes and without asking.")
+    private boolean confirmed;
+
+    @Option(
+            names = "--allow-running",
+            description = "Let --sync end, shorten or move a feed that is on air, or release its backup.")
+    private boolean runningAllowed;
+
+    @Option(
+            names = "--max-releases",
+            paramLabel = "COUNT",
+            description =
+                    "Let --sync release this many feeds or backups. Default: a fifth of the schedule, and at least 2.")
+    private @Nullable Long maxReleaseCount;
+
+    boolean isInteractive() {
+        return !confirmed;
+    }
+
+    /** Throws unless the options or the user's answers allow all of {@code plan}. A feed that only moves to another origin is no release. */
+    void requireConsent(BookingPlan plan, Schedule schedule, PrintWriter output) {
+        Map<String, String> risksByOption = new LinkedHashMap<>();
+        List<String> runningIds = Stream.concat(
+                        plan.listReleases().stream(),
+                        plan.streamSteps()
+                                .filter(SyncConsent::isDisruptive)
+                                .map(Step::feed)
+                                .filter(Objects::nonNull))
+                .filter(feed ->
+                        !feed.start().isAfter(Instant.now()) || feed.state().equals("active"))
+                .map(Feed::feedId)
+                .toList();
+        if (!runningIds.isEmpty() && !runningAllowed) {
+            risksByOption.put(
+                    "--allow-running",
+                    "The plan ends, shortens or moves feeds or backups that are on air (%d): %s"
+                            .formatted(
+                                    runningIds.size(),
+                                    runningIds.stream().limit(MAX_NAMED_COUNT).collect(Collectors.joining(", "))));
+        }
+        long releaseCount = schedule.deletedFeeds().size()
+                + plan.streamSteps().filter(Step::removesBackup).count();
+        if (releaseCount
+                > Objects.requireNonNullElse(
+                        maxReleaseCount,
+                        Math.max(DEFAULT_MAX_RELEASE_COUNT, plan.feedCount() * DEFAULT_MAX_RELEASE_PERCENT / 100))) {
+            risksByOption.put(
+                    "--max-releases " + releaseCount,
+                    "The plan releases %d of the schedule's %d feeds, or their backups; check that the file is complete"
+                            .formatted(releaseCount, plan.feedCount()));
+        }
+        if (isInteractive()) {
+            requireAnswer("Apply this plan?", "--yes", output);
+            risksByOption.forEach((option, risk) -> requireAnswer(risk + ". Proceed?", option, output));
+        } else if (!risksByOption.isEmpty()) {
+            throw new CommandException("nothing was changed. %s. To apply it, add %s"
+                    .formatted(String.join(". ", risksByOption.values()), String.join(" ", risksByOption.keySet())));
+        }
+    }
+
+    private static boolean isDisruptive(Step step) {
+        Feed feed = step.feed();
+        ScheduleRow target = step.target();
+        return feed != null
+                && (step.removesBackup()
+                        || !target.source().equals(feed.source())
+                        || !target.destination().equals(feed.destination())
+                        || !target.start().equals(feed.start())
+                        || target.end().isBefore(feed.end()));
+    }
+
+    private static void requireAnswer(String question, String option, PrintWriter output) {
+        output.print(question + " [y/N] ");
+        output.flush();
+        String answer = IO.readln();
+        if (answer == null || !answer.strip().matches("(?i)y|yes")) {
+            throw new CommandException("nothing was changed; answer y, or pass " + option + ", to apply the plan");
+        }
+    }
+}
