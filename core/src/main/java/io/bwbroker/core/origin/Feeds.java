@@ -227,6 +227,7 @@ final class Feeds {
     /** Returns a record that stores {@code feed}, its changed booked reservations, and an event with {@code cause} for a change of its health. */
     LogRecord.Builder createRecord(FeedState feed, Event cause) {
         LogRecord.Builder record = LogRecord.newBuilder().setFeed(HealthReport.createRecord(feed, cause, getNowS()));
+        feed.compactLabels(record.getFeedBuilder().getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);

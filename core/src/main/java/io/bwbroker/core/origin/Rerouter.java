@@ -222,8 +222,10 @@ final class Rerouter {
                     if (result.hasRefusal()) {
                         failures.addFailure(
                                 new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
-                        Feed.Builder refused = feeds.getFeed(old).feed().toBuilder()
+                        FeedState current = feeds.getFeed(old);
+                        Feed.Builder refused = current.feed().toBuilder()
                                 .putRefusedReroutes(old.getRequestId(), !isTransient(result.getRefusal()));
+                        current.compactLabels(refused);
                         log.append(LogRecord.newBuilder()
                                 .setFeed(FeedRecord.newBuilder().setFeed(refused)));
                     }

@@ -69,15 +69,28 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
     /** Returns null if the feed has no row. */
     public static @Nullable FeedState findStored(RowReader reader, String customer, String feedId) {
         Feed feed = reader.findRow(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
-        return feed == null
-                ? null
-                : new FeedState(
-                        feed,
-                        feed.getRequestIdsList().stream()
-                                .map(id -> reader.findRow(
-                                        StoreKeys.createReservationKey(customer, id), Reservation.parser()))
-                                .filter(Objects::nonNull)
-                                .toList());
+        if (feed == null) {
+            return null;
+        }
+        List<Reservation> members = feed.getRequestIdsList().stream()
+                .map(id -> reader.findRow(StoreKeys.createReservationKey(customer, id), Reservation.parser()))
+                .filter(Objects::nonNull)
+                .toList();
+        Feed.Builder expanded = feed.toBuilder().clearLabelledRequestId();
+        members.stream()
+                .filter(member -> member.getRequestId().equals(feed.getLabelledRequestId()))
+                .forEach(member ->
+                        expanded.putAllLabels(Requests.getEffective(member).getLabelsMap()));
+        return new FeedState(expanded.build(), members);
+    }
+
+    /** Replaces the labels in {@code row}, which can be most of its size, by the ID of a reservation that has the same. */
+    public void compactLabels(Feed.Builder row) {
+        reservations.stream()
+                .filter(member -> row.getLabelsCount() > 0
+                        && Requests.getEffective(member).getLabelsMap().equals(row.getLabelsMap()))
+                .findFirst()
+                .ifPresent(member -> row.clearLabels().setLabelledRequestId(member.getRequestId()));
     }
 
     /** Returns the feed that consists of {@code reservation} alone. */
