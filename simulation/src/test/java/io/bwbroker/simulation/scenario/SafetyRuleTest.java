@@ -21,6 +21,7 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +108,7 @@ class SafetyRuleTest {
     void rule2IgnoresInquiryOfLaterTerm() {
         SimulatedNode deposed = scenario.getLeader("d0");
         scenario.failOver("d0");
-        scenario.dropTypes(HELD);
+        dropBorderMessagesAnd(HELD);
         scenario.reserve("r", 6_000);
         scenario.runForMs(500);
         Signal inquiry = scenario.listSent("d1", "d0", INQUIRE).getFirst();
@@ -255,12 +256,19 @@ class SafetyRuleTest {
     void deposedLeaderAnswersNoRead() {
         SimulatedNode deposed = scenario.getLeader("d0");
         scenario.failOver("d0");
+        dropBorderMessagesAnd();
         scenario.reserve("r", 6_000);
         ClientCall<Reservation> read = scenario.client.getReservation(deposed, "r");
         ClientCall<Long> chargeCount = scenario.client.readChargeCount(deposed);
         scenario.runForMs(7_000);
         assertUnavailable(read);
         assertUnavailable(chargeCount);
+    }
+
+    /** A deposed leader logs its neighbour's position, and that pending entry would delay its output whatever the rule under test. */
+    private void dropBorderMessagesAnd(Signal.Type... types) {
+        scenario.dropSignals(envelope -> !envelope.signal().getBorderMessage().isEmpty()
+                || List.of(types).contains(envelope.signal().getType()));
     }
 
     private void startWithRefusingLastDomain() {
