@@ -43,14 +43,14 @@ record TerminationRecorder(Coordinator coordinator) {
         }
     }
 
-    /** Refuses an undecided replacement of {@code reservation}. Returns false if one is decided, and so comes first. */
+    /** Refuses an undecided replacement of {@code reservation}. Returns false if one may be decided, and so comes first. */
     private boolean refuseReplacement(Reservation reservation, Disruption termination) {
         ByteString key = coordinator.getState().findUndecidedReplacement(reservation);
         Transaction.Member replacement = key == null ? null : coordinator.findMember(key);
         if (replacement == null) {
             return true;
         }
-        boolean undecided = !replacement.getTransaction().isDecided();
+        boolean undecided = replacement.getTransaction().canBeRefused();
         if (undecided) {
             replacement
                     .getTransaction()

@@ -182,6 +182,11 @@ final class Transaction {
         });
     }
 
+    /** Rule 8: an earlier leader may have sent {@code COMMIT} for an inherited attempt. */
+    boolean canBeRefused() {
+        return !isDecided() && members.getFirst().signal == null;
+    }
+
     boolean isDecided() {
         return members.getFirst().reservation.getPhase() != Phase.UNDECIDED;
     }

@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bulk work as a pass over stored rows. It visits one page for each round of replication, and reads the next one only while fewer
- * than a page of the {@link Outbox} entries that it has caused await their answer. The rows are the durable record of what remains,
+ * than a window of the {@link Outbox} entries that it has caused await their answer. The rows are the durable record of what remains,
  * so a new leader simply starts another pass.
  */
 public final class Sweep<T> {
-    /** The rows of a page, and the window. */
     public static final int PAGE_SIZE = 128;
+
+    private static final int WINDOW_SIZE = 3 * PAGE_SIZE;
 
     /** Runs off the state thread, so it may capture only immutable values. The empty cursor starts a pass. */
     @Immutable
@@ -113,7 +114,7 @@ public final class Sweep<T> {
         if (reading) {
             return;
         }
-        if (pass != null && from != null && windowCount < PAGE_SIZE) {
+        if (pass != null && from != null && windowCount < WINDOW_SIZE) {
             reading = true;
             reader.readHistory(history -> pass.readPage(history, from), this::visitPage);
         } else if (from == null && windowCount == 0) {

@@ -181,6 +181,31 @@ class DeadCarrierTest {
     }
 
     @Test
+    void terminationDoesNotRefuseAnInheritedReplacement() {
+        scenario.reserve("old", createRequest(1));
+        scenario.dropTypes(Signal.Type.HELD);
+        scenario.reserve("new", createReplacement("old", 1));
+        scenario.blockCommits("d0");
+        scenario.dropTypes();
+        scenario.runForMs(500);
+        assertThat(scenario.getModel("z").listCharges("d0/jelvane/new")).hasSize(1);
+        scenario.dropTypes(Signal.Type.RECOVER);
+        scenario.getGroup("d0").electLeader(0);
+        scenario.getGroup("d0").setCommitsBlocked(false);
+        scenario.runUntilSettled();
+
+        ClientCall<Termination> termination = scenario.client.callBroker(
+                scenario.getLeader("d0"),
+                "terminate",
+                (broker, callback) -> broker.terminate("operator", "d0/jelvane/old", "unpaid", callback));
+        scenario.runUntilSettled();
+
+        assertThat(find("new").getPhase()).isEqualTo(Phase.UNDECIDED);
+        scenario.finishAndExpect("new", Phase.CONFIRMED);
+        assertThat(termination.getReply()).isInstanceOf(Reply.Failure.class);
+    }
+
+    @Test
     void stalledReleasesCostAFewSignalsAndFinishWhenItReturns() {
         int feedCount = 600;
         IntStream.range(0, feedCount)
