@@ -111,7 +111,7 @@ class RollbackTest(DataLossTestCase):
         with self.stop_domains("b", "d"):
             self.roll_origin_back()
             self.wait_for_state("a", "awaiting_neighbour")
-            self.run_carrier_command("a", "resume")
+            self.run_carrier_command("a", "resume", "--wait", 0)
             self.assertEqual(self.put_until_final("oversold", source="small-a", destination="site-a").status, 201)
         wait_until("the conflict is reported", lambda: self.get_recovery("a")["conflicts"])
         self.wait_for_state("a", "serving")

@@ -29,7 +29,8 @@ final class ResumeCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "SECONDS",
-            description = "How long to wait for the recovery (default: ${DEFAULT-VALUE}).")
+            description =
+                    "How long to wait for the recovery, or for a neighbour after a restart (default: ${DEFAULT-VALUE}).")
     private int timeoutS = 20;
 
     @Option(
@@ -46,7 +47,8 @@ final class ResumeCommand implements Callable<Integer> {
         try (OperatorClient operator = carrier.openOperator()) {
             JsonNode before = new Poller(Duration.ofSeconds(force ? 0 : timeoutS), POLL_INTERVAL_MS)
                     .pollValue(
-                            () -> operator.call("GET", "/v1/domain/recovery", null), report -> !isRecovering(report));
+                            () -> operator.call("GET", "/v1/domain/recovery", null),
+                            report -> !isRecovering(report) && !awaitsNeighbour(report));
             if (isRecovering(before) && !force) {
                 throw new CommandException("the domain has not recovered: " + String.join("; ", listProblems(before))
                         + ". Repeat the command, or add --force to risk selling that capacity twice");
@@ -60,7 +62,7 @@ final class ResumeCommand implements Callable<Integer> {
             after.path("blocked_links")
                     .forEach(link ->
                             System.out.println("Not sold during the time of a conflict: " + link.asText() + "."));
-            if (before.path("state").asText().equals("awaiting_neighbour")) {
+            if (awaitsNeighbour(before)) {
                 System.out.println("No neighbour has confirmed that the domain's data is current.");
             } else if (!before.path("state").asText().equals("serving")) {
                 System.out.println("Commits and releases recovered from neighbours: "
@@ -74,6 +76,10 @@ final class ResumeCommand implements Callable<Integer> {
         }
         System.out.println("The domain admits new reservations.");
         return 0;
+    }
+
+    private static boolean awaitsNeighbour(JsonNode report) {
+        return report.path("state").asText().equals("awaiting_neighbour");
     }
 
     private static boolean isRecovering(JsonNode report) {
