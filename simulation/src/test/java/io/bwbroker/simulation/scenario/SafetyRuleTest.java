@@ -21,7 +21,6 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.SimulatedNode;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -107,8 +106,9 @@ class SafetyRuleTest {
     @Test
     void rule2IgnoresInquiryOfLaterTerm() {
         SimulatedNode deposed = scenario.getLeader("d0");
+        dropPositions();
         scenario.failOver("d0");
-        dropBorderMessagesAnd(HELD);
+        scenario.dropTypes(HELD);
         scenario.reserve("r", 6_000);
         scenario.runForMs(500);
         Signal inquiry = scenario.listSent("d1", "d0", INQUIRE).getFirst();
@@ -255,8 +255,8 @@ class SafetyRuleTest {
     @Test
     void deposedLeaderAnswersNoRead() {
         SimulatedNode deposed = scenario.getLeader("d0");
+        dropPositions();
         scenario.failOver("d0");
-        dropBorderMessagesAnd();
         scenario.reserve("r", 6_000);
         ClientCall<Reservation> read = scenario.client.getReservation(deposed, "r");
         ClientCall<Long> chargeCount = scenario.client.readChargeCount(deposed);
@@ -266,9 +266,12 @@ class SafetyRuleTest {
     }
 
     /** A deposed leader logs its neighbour's position, and that pending entry would delay its output whatever the rule under test. */
-    private void dropBorderMessagesAnd(Signal.Type... types) {
-        scenario.dropSignals(envelope -> !envelope.signal().getBorderMessage().isEmpty()
-                || List.of(types).contains(envelope.signal().getType()));
+    private void dropPositions() {
+        scenario.federation
+                .getNetwork()
+                .setBorderRewriter(envelope -> envelope.parseBorderMessage().hasSignedPosition()
+                        ? new Envelope(envelope.from(), envelope.to(), Signal.getDefaultInstance())
+                        : envelope);
     }
 
     private void startWithRefusingLastDomain() {
