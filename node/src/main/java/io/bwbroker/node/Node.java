@@ -99,6 +99,7 @@ final class Node {
                         peers.getNetworkProbe(),
                         System::nanoTime,
                         environment::getLocalTimeMs,
+                        new ProcessorPressure(ProcessorPressure.SYSTEM_FILE, System::nanoTime)::measurePercent,
                         new Random(),
                         worker,
                         this::executeOnStateThread),
@@ -135,7 +136,10 @@ final class Node {
         Path temporaryFile = Path.of(config.pidFile() + ".tmp");
         Files.writeString(temporaryFile, ProcessHandle.current().pid() + "\n");
         Files.move(temporaryFile, config.pidFile(), StandardCopyOption.ATOMIC_MOVE);
-        worker.execute(WarmUp::runSetups);
+        // A native image has no code to link or compile.
+        if (System.getProperty("org.graalvm.nativeimage.imagecode") == null) {
+            worker.execute(WarmUp::runSetups);
+        }
         LOGGER.info(
                 "event=started node={} url={}",
                 config.node(),

@@ -31,7 +31,7 @@ final class FrameWriter implements AutoCloseable {
     private final Executor stateThread;
     private final AtomicReference<@Nullable Runnable> syncListener = new AtomicReference<>();
     private final SyncTimer syncTimer = new SyncTimer(System::nanoTime);
-    private final WriterThread writerThread = new WriterThread(this::writeInBackground, syncTimer::recordStartDelay);
+    private final WriterThread writerThread = new WriterThread(this::writeInBackground);
     private volatile long durableEndOffset;
 
     // The open frame, guarded by this object's monitor, which is never held during I/O.

@@ -4,14 +4,12 @@ import com.google.common.base.Preconditions;
 import io.bwbroker.raft.storage.Sectors;
 
 /**
- * @param directIo false writes through the page cache, which gave fewer syncs per second in a prototype and no
- *     measurable gain here. Turn it off only to compare the two (journal/log-storage.md).
  * @param firstSegmentBytes the size of the segment that a new log zeroes before it opens
  * @param maxSegmentBytes each segment is twice as large as the one before, up to this size
  * @param cacheBytes the size of the newest durable batches that stay in memory
  */
-public record LogOptions(boolean directIo, int firstSegmentBytes, int maxSegmentBytes, int cacheBytes) {
-    public static final LogOptions DEFAULT = new LogOptions(true, 512 << 10, 4 << 20, computeCacheBytes());
+public record LogOptions(int firstSegmentBytes, int maxSegmentBytes, int cacheBytes) {
+    public static final LogOptions DEFAULT = new LogOptions(512 << 10, 4 << 20, computeCacheBytes());
 
     /** Returns 1 MiB for each 512 MiB of heap, within 1 to 16 MiB, because a larger node has larger entries. */
     private static int computeCacheBytes() {
@@ -28,9 +26,5 @@ public record LogOptions(boolean directIo, int firstSegmentBytes, int maxSegment
                 firstSegmentBytes,
                 maxSegmentBytes,
                 Sectors.BLOCK_BYTES);
-    }
-
-    public LogOptions withDirectIo(boolean enabled) {
-        return new LogOptions(enabled, firstSegmentBytes, maxSegmentBytes, cacheBytes);
     }
 }

@@ -177,9 +177,7 @@ final class SegmentDirectory implements AutoCloseable {
     }
 
     FileChannel openForWriting(Segment segment, OpenOption option) throws IOException {
-        return options.directIo()
-                ? DurableFiles.openDirect(segment.file(), WRITE, option)
-                : FileChannel.open(segment.file(), WRITE, option);
+        return DurableFiles.openDirect(segment.file(), WRITE, option);
     }
 
     /** Fills {@code target} from {@code position} on, through the page cache. */

@@ -2,7 +2,6 @@ package io.bwbroker.raft.log;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 
 /**
  * Runs one task on a background thread after each request. Unlike an executor it needs no queue, lock or timer for that.
@@ -10,23 +9,18 @@ import java.util.function.LongConsumer;
  */
 final class WriterThread implements AutoCloseable {
     private final Runnable task;
-    private final LongConsumer wakeUpDelayConsumer;
     private final Thread thread =
             Thread.ofPlatform().name("log-writer").daemon().unstarted(this::runLoop);
     private boolean started;
-    private volatile long requestTimeNanos;
     private volatile boolean requested;
     private volatile boolean closed;
 
-    /** {@code wakeUpDelayConsumer} receives the nanoseconds from a request until the parked thread runs. */
-    WriterThread(Runnable task, LongConsumer wakeUpDelayConsumer) {
-        this.wakeUpDelayConsumer = wakeUpDelayConsumer;
+    WriterThread(Runnable task) {
         this.task = task;
     }
 
     /** Makes a run of the task begin after this call. Several requests may share a run. */
     void requestRun() {
-        requestTimeNanos = System.nanoTime();
         requested = true;
         if (started) {
             LockSupport.unpark(thread);
@@ -51,9 +45,6 @@ final class WriterThread implements AutoCloseable {
         // The task may have consumed the permit of a request while it waited for a lock.
         if (!requested && !closed) {
             LockSupport.park();
-            if (requested) {
-                wakeUpDelayConsumer.accept(Math.max(0, System.nanoTime() - requestTimeNanos));
-            }
         }
     }
 

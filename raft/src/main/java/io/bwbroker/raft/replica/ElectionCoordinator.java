@@ -36,11 +36,8 @@ final class ElectionCoordinator {
     private static final long STAGGER_MS = 25;
     /** How long a member that granted a pre-vote suspends its own, so that the vote is not split. */
     private static final long YIELD_MS = 100;
-    /** The pause between two elections while the leader stays silent. */
-    private static final long RETRY_DELAY_MS = 50;
 
     private final ReplicaEnvironment environment;
-    private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
@@ -71,7 +68,6 @@ final class ElectionCoordinator {
 
     ElectionCoordinator(
             ReplicaEnvironment environment,
-            ReplicaOptions options,
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
@@ -80,7 +76,6 @@ final class ElectionCoordinator {
             LeadershipTransfer transfer,
             BooleanSupplier stateUsable) {
         this.environment = environment;
-        this.options = options;
         this.clock = clock;
         this.log = log;
         this.engine = engine;
@@ -116,7 +111,7 @@ final class ElectionCoordinator {
         if (memberIndex == quorum.leaderIdOrSentinel()) {
             leaderAlive = false;
         }
-        if (options.electOnDisconnect() && engine.getFollowedIndex() == memberIndex) {
+        if (engine.getFollowedIndex() == memberIndex) {
             engine.setFetchTimeout(0);
         }
     }
@@ -220,7 +215,7 @@ final class ElectionCoordinator {
             leaderAlive = false;
             links.broadcastHeartbeat();
         } else if (previous != null && quorum.isFollower() && quorum.epoch() == previous.epoch() && !leaderAlive) {
-            engine.setFetchTimeout(RETRY_DELAY_MS);
+            engine.setFetchTimeout(RaftClientFactory.RETRY_BACKOFF_MS);
         }
     }
 

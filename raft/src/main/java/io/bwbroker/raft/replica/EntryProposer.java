@@ -2,40 +2,45 @@ package io.bwbroker.raft.replica;
 
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.raft.log.DurableRaftLog;
+import java.util.function.IntSupplier;
 import org.apache.kafka.raft.QuorumState;
 
 /** Tells the state machine when it has leadership, and paces its entries. */
 final class EntryProposer {
     private static final int NOT_LEADING = -1;
 
+    private final IntSupplier processorPressurePercent;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
     private final RaftEngine engine;
     private final EntryApplier applier;
     private final StateMachine stateMachine;
-    private final Pacer pacer;
+
     private int leadingTerm = NOT_LEADING;
 
-    /** Since when the state machine has had unproposed records, or 0. */
-    private long deferredSinceMs;
+    /** The highest urgency of the unproposed records, and when they are due. */
+    private StateMachine.Urgency scheduledUrgency = StateMachine.Urgency.NONE;
+
+    private long proposalTimeMs = Long.MAX_VALUE;
 
     private long proposedEntryCount;
 
     EntryProposer(
+            IntSupplier processorPressurePercent,
             ReplicaOptions options,
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
             EntryApplier applier,
             StateMachine stateMachine) {
+        this.processorPressurePercent = processorPressurePercent;
         this.options = options;
         this.clock = clock;
         this.log = log;
         this.engine = engine;
         this.applier = applier;
         this.stateMachine = stateMachine;
-        pacer = new Pacer(options);
     }
 
     boolean isLeading() {
@@ -55,7 +60,7 @@ final class EntryProposer {
         QuorumState quorum = engine.getQuorum();
         if (isLeading() && (!quorum.isLeader() || quorum.epoch() != leadingTerm)) {
             leadingTerm = NOT_LEADING;
-            deferredSinceMs = 0;
+            clearSchedule();
             applier.clearProposals();
             stateMachine.onLeadershipLost();
         }
@@ -69,20 +74,25 @@ final class EntryProposer {
     long scheduleEntry(long nowMs) {
         StateMachine.Urgency urgency = stateMachine.getUrgency();
         if (!isLeading() || urgency == StateMachine.Urgency.NONE) {
-            deferredSinceMs = 0;
+            clearSchedule();
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        if (deferredSinceMs == 0) {
-            deferredSinceMs = nowMs;
+        if (urgency != scheduledUrgency) {
+            scheduledUrgency = urgency;
+            int delayMs = urgency == StateMachine.Urgency.DEFERRED
+                    ? options.deferredEntryDelayMs()
+                    : Pacer.computeEntryDelayMs(processorPressurePercent.getAsInt(), options);
+            proposalTimeMs = Math.min(proposalTimeMs, nowMs + delayMs);
         }
         if (log.endOffset().offset() - applier.getPosition().offset() >= options.maxInFlightEntries()) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
-        long proposalTimeMs = pacer.getNextProposalMs();
-        if (urgency == StateMachine.Urgency.DEFERRED) {
-            proposalTimeMs = Math.max(proposalTimeMs, deferredSinceMs + options.deferredEntryDelayMs());
-        }
         return proposalTimeMs - nowMs;
+    }
+
+    private void clearSchedule() {
+        scheduledUrgency = StateMachine.Urgency.NONE;
+        proposalTimeMs = Long.MAX_VALUE;
     }
 
     /** Proposes an entry if one is due and no {@code transferInProgress}. Returns the delay until the next may be. */
@@ -95,8 +105,7 @@ final class EntryProposer {
         if (delayMs > 0) {
             return delayMs;
         }
-        pacer.recordProposal(nowMs, log.getSyncTimer().getMeanStartDelayNanos());
-        deferredSinceMs = 0;
+        clearSchedule();
         proposedEntryCount++;
         byte[] entry = stateMachine.pollEntry();
         applier.addProposal(leadingTerm, entry);

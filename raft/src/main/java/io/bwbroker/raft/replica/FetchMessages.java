@@ -1,6 +1,5 @@
 package io.bwbroker.raft.replica;
 
-import io.bwbroker.raft.log.DurableRaftLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -91,7 +90,7 @@ final class FetchMessages {
                 .setLastFetchedEpoch(input.getInt())
                 .setFetchOffset(input.getLong())
                 .setHighWatermark(input.getLong());
-        setLastChecksum(partition, input.hasRemaining() ? input.getLong() : DurableRaftLog.NO_CHECKSUM);
+        setLastChecksum(partition, input.getLong());
         var topic = new FetchRequestData.FetchTopic()
                 .setTopicId(Uuid.METADATA_TOPIC_ID)
                 .setPartitions(List.of(partition));

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * <em>lazy</em> and receive batches.
  */
 final class FetchScheduler {
-    /** A member that gets no leader's address retries at once, so such an answer is delayed. */
-    private static final long NOT_LEADER_DELAY_MS = 50;
     /** Added to a member index to get an ID outside the voter set, whose acknowledgements the library ignores. */
     private static final int OBSERVER_ID_BASE = 100;
     /** A lazy follower's batch is sent early at this size, while it is still in the log's cache. */
@@ -229,7 +227,8 @@ final class FetchScheduler {
             return 0;
         }
         if (partition.currentLeaderEpoch() > term || !engine.getQuorum().isLeader()) {
-            return follower.receiveTimeMs + NOT_LEADER_DELAY_MS;
+            // A member that gets no leader's address retries at once, so the backoff is applied here.
+            return follower.receiveTimeMs + RaftClientFactory.RETRY_BACKOFF_MS;
         }
         if (isAheadOfDurableLog(follower)) {
             return Long.MAX_VALUE;
@@ -237,15 +236,11 @@ final class FetchScheduler {
         if (follower.matchOffset == 0 || follower.matchOffset < follower.logEndAtLastResponse) {
             return 0; // The follower is catching up.
         }
-        boolean hasUnsentState = follower.matchOffset < log.endOffset().offset()
-                || (options.reportHighWatermarkEagerly() && partition.highWatermark() < engine.getHighWatermark());
-        if (!hasUnsentState) {
+        if (follower.matchOffset >= log.endOffset().offset()) {
             return follower.lastResponseMs + heartbeatIntervalMs;
         }
         boolean batchFull = applier.getAppliedBytes() - follower.appliedBytesAtLastResponse >= MAX_LAZY_BATCH_BYTES;
-        return follower.eager || allEager || batchFull
-                ? 0
-                : follower.lastResponseMs + options.lazyReplicationIntervalMs();
+        return follower.eager || allEager || batchFull ? 0 : follower.lastResponseMs + options.heartbeatIntervalMs();
     }
 
     /** The library counts the leader's log as durable, so such an acknowledgement would commit an entry too early. */

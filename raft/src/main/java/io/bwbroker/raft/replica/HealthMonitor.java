@@ -24,8 +24,8 @@ final class HealthMonitor {
     private static final long REACH_PERIOD_MS = 300;
     /** How long a follower must have the better disk or network. */
     private static final long SPEED_PERIOD_MS = 700;
-    /** A follower that does not report for this long is no longer better. */
-    private static final long REPORT_TIMEOUT_MS = 1000;
+    /** A health request, a health report or a loss report of this age says nothing about the present. */
+    static final long MESSAGE_LIFETIME_MS = 1000;
 
     private static final int SLOW_SYNC_MS = 25;
     /** A better follower syncs this many times faster. */
@@ -44,9 +44,6 @@ final class HealthMonitor {
     private static final int MIN_FOLLOWER_MESSAGE_COUNT = 100;
 
     static final int MAX_FOLLOWER_LOSS_COUNT = 2;
-
-    /** A follower with this lag has stalled repeatedly, so it shares a starved machine, where timings say little. */
-    private static final int MAX_FOLLOWER_LAG_MS = 200;
 
     /** {@code syncMs} and {@code lossRate} are 0 unless they are bad. */
     private record Health(BitSet missingNeighbours, int syncMs, double lossRate) {
@@ -123,7 +120,7 @@ final class HealthMonitor {
             health = measureHealth();
             for (int index = 0; index < followers.length; index++) {
                 Follower follower = followers[index];
-                if (health.isGood() || nowMs - follower.lastReportMs > REPORT_TIMEOUT_MS) {
+                if (health.isGood() || nowMs - follower.lastReportMs > MESSAGE_LIFETIME_MS) {
                     follower.isSuccessorCandidate = false;
                     follower.betterSinceMs = 0;
                 }
@@ -149,7 +146,8 @@ final class HealthMonitor {
         Follower follower = followers[senderIndex];
         long nowMs = clock.getElapsedMs();
         follower.lastReportMs = nowMs;
-        boolean faster = header.lagMs() < MAX_FOLLOWER_LAG_MS && isFaster(report);
+        // A follower that has stalled repeatedly shares a starved machine, where timings say little.
+        boolean faster = header.lagMs() < ReplicaClock.LAG_UNIT_MS && isFaster(report);
         follower.isSuccessorCandidate = header.canSucceedLeader()
                 && (faster || report.reachableNeighbours().intersects(health.missingNeighbours));
         int gainedNeighbourCount = report.reachableNeighbours().cardinality()

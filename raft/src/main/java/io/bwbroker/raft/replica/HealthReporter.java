@@ -13,8 +13,6 @@ final class HealthReporter {
 
     private static final long PROBE_INTERVAL_MS = 1;
 
-    private static final long REQUEST_TIMEOUT_MS = 1000;
-
     private final ReplicaEnvironment environment;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
@@ -54,7 +52,7 @@ final class HealthReporter {
             leaderIndex = senderIndex;
             lossMeter.reset();
         }
-        deadlineMs = clock.getElapsedMs() + REQUEST_TIMEOUT_MS;
+        deadlineMs = clock.getElapsedMs() + HealthMonitor.MESSAGE_LIFETIME_MS;
         if (request.measuresLoss()) {
             lossMeter.takeSample(leaderIndex);
         }

@@ -18,10 +18,8 @@ final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
     /** How long the leader waits for the entries in flight before it resigns anyway. */
     private static final long COMMIT_TIMEOUT_MS = 200;
-    /** How long the leader waits for a named successor to catch up before it resumes proposing. */
-    private static final long CATCH_UP_TIMEOUT_MS = 1000;
-    /** How long after a resignation only the named successor is supported. */
-    private static final long PREFERENCE_MS = 1000;
+    /** How long a named successor gets to catch up, and then again to win, before the group continues without it. */
+    private static final long SUCCESSOR_TIMEOUT_MS = 1000;
 
     private final ReplicaClock clock;
     private final DurableRaftLog log;
@@ -70,12 +68,12 @@ final class LeadershipTransfer {
             return COMMIT_TIMEOUT_MS - elapsedMs;
         }
         if (successorIndex == ANY_MEMBER || hasWholeLog(successorIndex)) {
-            preferenceDeadlineMs = clock.milliseconds() + PREFERENCE_MS;
+            preferenceDeadlineMs = clock.milliseconds() + SUCCESSOR_TIMEOUT_MS;
             engine.resignLeadership();
             return 0;
         }
-        if (elapsedMs < CATCH_UP_TIMEOUT_MS) {
-            return CATCH_UP_TIMEOUT_MS - elapsedMs;
+        if (elapsedMs < SUCCESSOR_TIMEOUT_MS) {
+            return SUCCESSOR_TIMEOUT_MS - elapsedMs;
         }
         LOGGER.warn("Keeping leadership: member {} did not catch up within {} ms", successorIndex, elapsedMs);
         term = -1;
@@ -99,7 +97,7 @@ final class LeadershipTransfer {
                 && partition.preferredCandidates().size() == 1) {
             term = quorum.epoch();
             successorIndex = partition.preferredCandidates().getFirst().candidateId();
-            preferenceDeadlineMs = clock.milliseconds() + PREFERENCE_MS;
+            preferenceDeadlineMs = clock.milliseconds() + SUCCESSOR_TIMEOUT_MS;
         }
     }
 

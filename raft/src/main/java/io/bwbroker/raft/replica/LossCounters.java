@@ -8,9 +8,6 @@ import io.bwbroker.raft.replica.GroupMessage.LossReport;
  * member learns of inbound losses from the answers to its probes.
  */
 final class LossCounters {
-    /** Losses since a report of this age may be old, so they count as one. */
-    private static final long MAX_REPORT_AGE_MS = 1000;
-
     private final NetworkProbe probe;
     private final ReplicaClock clock;
     private final MemberLinks links;
@@ -43,7 +40,10 @@ final class LossCounters {
 
     void handleProbe(int senderIndex) {
         long retransmitCount = probe.getRetransmitCount(senderIndex);
-        int limit = clock.getElapsedMs() - reportTimesMs[senderIndex] > MAX_REPORT_AGE_MS ? 1 : Integer.MAX_VALUE;
+        // The losses since an old report may be old too, so they count as one.
+        int limit = clock.getElapsedMs() - reportTimesMs[senderIndex] > HealthMonitor.MESSAGE_LIFETIME_MS
+                ? 1
+                : Integer.MAX_VALUE;
         int newCount = Math.clamp(retransmitCount - reportedRetransmitCounts[senderIndex], -limit, limit);
         reportedRetransmitCounts[senderIndex] = retransmitCount;
         reportTimesMs[senderIndex] = clock.getElapsedMs();

@@ -113,10 +113,7 @@ final class MessageCodec {
             case REQUEST -> new Request(input.getInt(), decodeRaftData(input, true));
             case RESPONSE -> new Response(input.getInt(), decodeRaftData(input, false));
             case CHUNK_REQUEST ->
-                new ChunkRequest(
-                        input.getLong(),
-                        input.getInt(),
-                        new LogPosition(input.getLong(), input.hasRemaining() ? input.getInt() : 0));
+                new ChunkRequest(input.getLong(), input.getInt(), new LogPosition(input.getLong(), input.getInt()));
             case CHUNK_RESPONSE ->
                 new ChunkResponse(
                         input.getLong(),

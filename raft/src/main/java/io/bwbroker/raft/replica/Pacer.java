@@ -1,32 +1,33 @@
 package io.bwbroker.raft.replica;
 
+import java.util.List;
+
 /**
- * Keeps a mean interval between entries. An entry costs processor time on every eager member however small it is, so
- * the interval grows with the time that a thread waits for a processor. Slow disks and distant members need no rule:
- * with one entry in flight, a long round already makes the next entry larger. See journal/replica-polls.md.
+ * The pacing rule: how long a leader collects records before it proposes them as one entry. An entry costs processor
+ * time on a majority of the members however small it is, so the delay grows with the pressure on the processors. Slow
+ * disks and distant members need no rule: with one entry in flight, a long round already makes the next entry larger.
+ * See journal/pressure-pacing.md.
  */
 final class Pacer {
-    /** Up to this mean wait the processors have room, and a longer interval would only add latency. */
-    private static final long UNCONTENDED_WAIT_NANOS = 450_000;
+    private record Point(int pressurePercent, int delayMs) {}
 
-    private final ReplicaOptions options;
+    /** Below the first point, the pressure is only the time that idle processors take to wake up. */
+    private static final List<Point> CURVE =
+            List.of(new Point(15, 0), new Point(22, 9), new Point(40, 13), new Point(60, 30), new Point(100, 40));
 
-    /** When the last entry was due at the mean interval, or when it was proposed if that was later. */
-    private long scheduledTimeMs;
+    private Pacer() {}
 
-    Pacer(ReplicaOptions options) {
-        this.options = options;
-    }
-
-    /** The first two entries after an idle time need not keep the interval, so a single setup does not wait. */
-    long getNextProposalMs() {
-        return scheduledTimeMs;
-    }
-
-    void recordProposal(long nowMs, long processorWaitNanos) {
-        long contendedIntervalMs = (processorWaitNanos - UNCONTENDED_WAIT_NANOS) * options.pacingFactor() / 1_000_000;
-        long intervalMs =
-                Math.max(options.minEntryIntervalMs(), Math.min(contendedIntervalMs, options.maxEntryIntervalMs()));
-        scheduledTimeMs = Math.max(scheduledTimeMs + intervalMs, nowMs);
+    /** Interpolates {@link #CURVE} at {@code pressurePercent}, within the limits of {@code options}. */
+    static int computeEntryDelayMs(int pressurePercent, ReplicaOptions options) {
+        int delayMs = 0;
+        for (int index = 1; index < CURVE.size(); index++) {
+            Point start = CURVE.get(index - 1);
+            Point end = CURVE.get(index);
+            int width = end.pressurePercent - start.pressurePercent;
+            delayMs += (end.delayMs - start.delayMs)
+                    * Math.clamp(pressurePercent - start.pressurePercent, 0, width)
+                    / width;
+        }
+        return Math.max(options.minEntryIntervalMs(), Math.min(delayMs, options.maxEntryIntervalMs()));
     }
 }

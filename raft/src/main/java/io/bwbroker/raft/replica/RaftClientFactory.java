@@ -41,7 +41,9 @@ import org.apache.kafka.server.common.serialization.RecordSerde;
  */
 final class RaftClientFactory {
     private static final String CLUSTER_ID = "bwbroker";
-    private static final int RETRY_BACKOFF_MS = 50;
+
+    /** The pause before a failed request, or an election against a silent leader, is repeated. */
+    static final int RETRY_BACKOFF_MS = 50;
     /** Bounds how long a follower that is not the preferred successor waits after the leader resigned. */
     private static final int RESIGNATION_BACKOFF_MAX_MS = 80;
 

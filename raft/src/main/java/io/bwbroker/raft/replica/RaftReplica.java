@@ -75,7 +75,8 @@ public final class RaftReplica implements Replica {
         quorum = engine.getQuorum();
         links = new MemberLinks(environment, options, clock);
         applyScheduler = new ApplyScheduler(options, clock, applier);
-        proposer = new EntryProposer(options, clock, log, engine, applier, stateMachine);
+        proposer = new EntryProposer(
+                environment.processorPressurePercent(), options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
         fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
@@ -84,8 +85,8 @@ public final class RaftReplica implements Replica {
         HealthMonitor healthMonitor =
                 new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
         HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
-        elections = new ElectionCoordinator(
-                environment, options, clock, log, engine, links, guard, transfer, this::isStateUsable);
+        elections =
+                new ElectionCoordinator(environment, clock, log, engine, links, guard, transfer, this::isStateUsable);
         ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);

@@ -23,7 +23,7 @@ final class ReplicaClock implements Time {
     private static final long PAUSE_THRESHOLD_MS = 30;
 
     /** Each multiple of this lag adds one to the factor on the timeouts. A first pause, however long, adds at most this. */
-    private static final int LAG_UNIT_MS = 200;
+    static final int LAG_UNIT_MS = 200;
 
     private static final int MAX_TIMEOUT_FACTOR = 8;
     private static final int MAX_LAG_MS = 2 * MAX_TIMEOUT_FACTOR * LAG_UNIT_MS;

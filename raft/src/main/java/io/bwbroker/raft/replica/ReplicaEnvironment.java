@@ -3,6 +3,7 @@ package io.bwbroker.raft.replica;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
  *
  * @param monotonicNanos a clock that never decreases, such as {@link System#nanoTime}
  * @param wallClockMs Unix time, used only for {@link Replica#getMajorityTimeMs}
+ * @param processorPressurePercent the recent share of time in which a thread of the machine waited for a processor
  * @param worker runs blocking work
  * @param stateThread runs a task on the state thread, which calls {@link Replica#poll} afterwards
  */
@@ -21,6 +23,7 @@ public record ReplicaEnvironment(
         NetworkProbe networkProbe,
         LongSupplier monotonicNanos,
         LongSupplier wallClockMs,
+        IntSupplier processorPressurePercent,
         Random random,
         Executor worker,
         Executor stateThread) {

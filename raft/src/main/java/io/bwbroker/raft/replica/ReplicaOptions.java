@@ -6,19 +6,15 @@ import java.util.Properties;
 /**
  * The timeouts and pacing of a replica. {@code docs/replication.md} lists the property of each value.
  *
- * @param heartbeatIntervalMs how long the leader leaves a fetch unanswered when it has no new entry
+ * @param heartbeatIntervalMs how long the leader leaves a fetch unanswered when it has no new entry, or the
+ *     follower is lazy
  * @param fetchTimeoutMs how long a follower waits for the leader before it starts an election
  * @param electionTimeoutMs the minimum duration of an undecided election; the maximum is twice as long
- * @param electOnDisconnect whether a follower starts an election as soon as the leader's connection closes
  * @param maxInFlightEntries how many entries may be appended but not yet applied
- * @param minEntryIntervalMs the minimum mean time between proposed entries
- * @param maxEntryIntervalMs the most to which {@code pacingFactor} raises that time
- * @param pacingFactor the mean time between entries as a multiple of the excess wait for a processor
+ * @param minEntryIntervalMs the lower limit of the delay that {@link Pacer} gives an entry
+ * @param maxEntryIntervalMs its upper limit, unless that is below the lower one
  * @param deferredEntryDelayMs how long records that no answer waits for are held back
- * @param lazyReplicationIntervalMs the interval between batches to the followers that a majority does not need; 0
- *     replicates to every follower eagerly
  * @param promotionDelayMs how long an eager follower may delay a commit before a lazy follower replaces it
- * @param reportHighWatermarkEagerly whether a fetch is answered only to report a new high watermark
  * @param followerApplyIntervalMs how long a follower collects committed entries before it applies them
  * @param progressWriteIntervalMs the minimum time between two writes of the members' progress counters
  * @param checkpointIntervalBytes the log bytes between two store flushes; the log retains one to two intervals
@@ -29,15 +25,15 @@ public record ReplicaOptions(
         int heartbeatIntervalMs,
         int fetchTimeoutMs,
         int electionTimeoutMs,
-        boolean electOnDisconnect,
+
         int maxInFlightEntries,
         int minEntryIntervalMs,
         int maxEntryIntervalMs,
-        int pacingFactor,
+
         int deferredEntryDelayMs,
-        int lazyReplicationIntervalMs,
+
         int promotionDelayMs,
-        boolean reportHighWatermarkEagerly,
+
         int followerApplyIntervalMs,
         int progressWriteIntervalMs,
         int checkpointIntervalBytes,
@@ -51,9 +47,7 @@ public record ReplicaOptions(
         requireRange("maxInFlightEntries", maxInFlightEntries, 1, 1024);
         requireRange("minEntryIntervalMs", minEntryIntervalMs, 0, 1000);
         requireRange("maxEntryIntervalMs", maxEntryIntervalMs, 0, 1000);
-        requireRange("pacingFactor", pacingFactor, 0, 1000);
         requireRange("deferredEntryDelayMs", deferredEntryDelayMs, 0, 1000);
-        requireRange("lazyReplicationIntervalMs", lazyReplicationIntervalMs, 0, heartbeatIntervalMs);
         requireRange("promotionDelayMs", promotionDelayMs, 1, 60_000);
         requireRange("followerApplyIntervalMs", followerApplyIntervalMs, 0, 10_000);
         requireRange("progressWriteIntervalMs", progressWriteIntervalMs, 0, 60_000);
@@ -65,24 +59,17 @@ public record ReplicaOptions(
     /** Reads each value from the key {@code bwbroker.NAME}, and uses its default if the key is absent. */
     public static ReplicaOptions fromProperties(Properties properties) {
         NodeSettings settings = new NodeSettings(properties);
-        int heartbeatIntervalMs = settings.readInteger("heartbeatIntervalMs", 180);
         return new ReplicaOptions(
-                heartbeatIntervalMs,
+                settings.readInteger("heartbeatIntervalMs", 180),
                 settings.readInteger("fetchTimeoutMs", 500),
                 settings.readInteger("electionTimeoutMs", 200),
-                settings.readBoolean("electOnDisconnect", true),
                 settings.readInteger("maxInFlightEntries", 1),
-                // Lowers latency where many nodes share the processors, and raises it on machines of their own.
-                // `cluster up` sets it from the number of nodes per core. See journal/pacing.md.
+                // Raise it where many nodes share a machine whose kernel reports no processor pressure.
+                // See journal/pressure-pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
                 settings.readInteger("maxEntryIntervalMs", 40),
-                settings.readInteger("pacingFactor", 200),
                 settings.readInteger("deferredEntryDelayMs", 50),
-                settings.readInteger("lazyReplicationIntervalMs", heartbeatIntervalMs),
                 settings.readInteger("promotionDelayMs", 25),
-                // Tells followers of a commit up to one heartbeat earlier. Off because no client reads a follower and
-                // it adds a round trip per entry; turn it on if one does. See journal/replication-engine.md.
-                settings.readBoolean("reportHighWatermarkEagerly", false),
                 settings.readInteger("followerApplyIntervalMs", 300),
                 settings.readInteger("progressWriteIntervalMs", 500),
                 settings.readInteger("checkpointIntervalBytes", 32 << 20),

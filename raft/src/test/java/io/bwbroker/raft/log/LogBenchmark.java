@@ -13,7 +13,7 @@ import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /**
  * Measures append and flush of 500-byte batches in many logs on one disk (docs/testing.md). The arguments are the log
- * count, the flushes per second of each log, the seconds, whether to use direct I/O, and the flushes between snapshots.
+ * count, the flushes per second of each log, the seconds, and the flushes between snapshots.
  */
 public final class LogBenchmark {
     private LogBenchmark() {}
@@ -22,8 +22,8 @@ public final class LogBenchmark {
         int logCount = Integer.parseInt(arguments[0]);
         int flushesPerS = Integer.parseInt(arguments[1]);
         int flushCount = flushesPerS * Integer.parseInt(arguments[2]);
-        LogOptions options = LogOptions.DEFAULT.withDirectIo(Boolean.parseBoolean(arguments[3]));
-        int snapshotInterval = Integer.parseInt(arguments[4]);
+        LogOptions options = LogOptions.DEFAULT;
+        int snapshotInterval = Integer.parseInt(arguments[3]);
         try (TestDirectory directory = TestDirectory.create()) {
             // Keeps class loading out of the measurement.
             runLoad(SegmentedRaftLog.open(directory.path().resolve("warm-up"), Runnable::run, options), 1000, 500, 200);

@@ -42,7 +42,7 @@ class LogLoaderTest {
 
     private static SegmentedRaftLog openLog(Path directory) {
         return SegmentedRaftLog.open(
-                directory, new TestStateThread(), new LogOptions(true, SEGMENT_BYTES, SEGMENT_BYTES, 0));
+                directory, new TestStateThread(), new LogOptions(SEGMENT_BYTES, SEGMENT_BYTES, 0));
     }
 
     private static List<Path> createLog(Path directory, int frameCount) throws IOException {

@@ -25,7 +25,7 @@ import org.apache.kafka.server.common.OffsetAndEpoch;
 
 /** Compares the log with a list of batches. Small segments and a small cache force recycling and disk reads. */
 class SegmentedRaftLogModelTest {
-    private static final LogOptions OPTIONS = new LogOptions(true, 8 << 10, 64 << 10, 4 << 10);
+    private static final LogOptions OPTIONS = new LogOptions(8 << 10, 64 << 10, 4 << 10);
 
     private record Batch(long baseOffset, long endOffset, int epoch, MemoryRecords records) {}
 

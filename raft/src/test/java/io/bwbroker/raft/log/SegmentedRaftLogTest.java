@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentedRaftLogTest {
     private static final int SEGMENT_BYTES = 256 << 10;
-    private static final LogOptions OPTIONS = new LogOptions(true, SEGMENT_BYTES, SEGMENT_BYTES, 0);
+    private static final LogOptions OPTIONS = new LogOptions(SEGMENT_BYTES, SEGMENT_BYTES, 0);
 
     private final TestStateThread stateThread = new TestStateThread();
     private SegmentedRaftLog log;

@@ -2,23 +2,17 @@ package io.bwbroker.raft.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class SyncTimerTest {
     @Test
-    void forgetsTheStartDelaysOfAPeakOnceItHasEnded() {
-        AtomicLong timeNanos = new AtomicLong();
-        SyncTimer timer = new SyncTimer(timeNanos::get);
-        for (int i = 0; i < 200; i++) {
-            timeNanos.addAndGet(40_000_000);
-            timer.recordStartDelay(2_000_000);
-            timer.recordSync(1);
-        }
-        assertThat(timer.getMeanStartDelayNanos()).isGreaterThan(1_800_000);
-
-        timeNanos.addAndGet(100_000_000);
-        timer.recordStartDelay(64_000);
-        assertThat(timer.getMeanStartDelayNanos()).isEqualTo(1_000);
+    void oneSlowSyncRaisesOnlyTheUpperBound() {
+        SyncTimer timer = new SyncTimer(() -> 0);
+        timer.recordSync(1);
+        timer.recordSync(50);
+        assertThat(timer.getLowerBoundMs()).isEqualTo(1);
+        assertThat(timer.getUpperBoundMs()).isEqualTo(50);
+        timer.recordSync(40);
+        assertThat(timer.getLowerBoundMs()).isEqualTo(40);
     }
 }

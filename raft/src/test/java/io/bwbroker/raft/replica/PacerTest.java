@@ -3,46 +3,23 @@ package io.bwbroker.raft.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Properties;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
-    private static final long IDLE_WAIT_NANOS = 100_000;
-
-    private Pacer pacer = new Pacer(ReplicaOptions.DEFAULT);
-    private long nowMs = 1000;
-
-    /** Proposes each entry as early as allowed, and returns the delay after the last one. */
-    private long runRounds(int roundCount, long roundMs, long processorWaitNanos) {
-        for (int i = 0; i < roundCount; i++) {
-            nowMs = Math.max(nowMs, pacer.getNextProposalMs());
-            pacer.recordProposal(nowMs, processorWaitNanos);
-            nowMs += roundMs;
-        }
-        return Math.max(0, pacer.getNextProposalMs() - nowMs);
+    @ParameterizedTest
+    @CsvSource({"0, 0", "15, 0", "22, 9", "31, 11", "40, 13", "60, 30", "100, 40", "120, 40"})
+    void delayGrowsWithThePressure(int pressurePercent, int expectedDelayMs) {
+        assertThat(Pacer.computeEntryDelayMs(pressurePercent, ReplicaOptions.DEFAULT))
+                .isEqualTo(expectedDelayMs);
     }
 
-    @Test
-    void slowRoundsAfterFastOnesCauseNoPause() {
-        runRounds(100, 1, IDLE_WAIT_NANOS);
-        assertThat(runRounds(100, 40, IDLE_WAIT_NANOS)).isZero();
-    }
-
-    @Test
-    void intervalFollowsTheWaitForAProcessor() {
-        assertThat(runRounds(10, 0, 550_000)).isEqualTo(20);
-        assertThat(runRounds(10, 0, 5_000_000)).isEqualTo(40);
-        assertThat(runRounds(1, 0, IDLE_WAIT_NANOS)).isZero();
-    }
-
-    @Test
-    void keepsTheIntervalFromTheThirdEntryAfterAnIdleTime() {
+    @ParameterizedTest
+    @CsvSource({"minEntryIntervalMs, 10, 0, 10", "minEntryIntervalMs, 60, 100, 60", "maxEntryIntervalMs, 0, 100, 0"})
+    void settingsLimitTheDelay(String name, String value, int pressurePercent, int expectedDelayMs) {
         Properties properties = new Properties();
-        properties.setProperty("bwbroker.minEntryIntervalMs", "10");
-        pacer = new Pacer(ReplicaOptions.fromProperties(properties));
-        assertThat(runRounds(1, 2, IDLE_WAIT_NANOS)).isZero();
-        assertThat(runRounds(1, 2, IDLE_WAIT_NANOS)).isEqualTo(6);
-        assertThat(runRounds(50, 2, IDLE_WAIT_NANOS)).isEqualTo(8);
-        nowMs += 100;
-        assertThat(runRounds(1, 2, IDLE_WAIT_NANOS)).isZero();
+        properties.setProperty("bwbroker." + name, value);
+        assertThat(Pacer.computeEntryDelayMs(pressurePercent, ReplicaOptions.fromProperties(properties)))
+                .isEqualTo(expectedDelayMs);
     }
 }

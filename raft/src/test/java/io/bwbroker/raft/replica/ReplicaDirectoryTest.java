@@ -101,6 +101,7 @@ class ReplicaDirectoryTest {
                 new UnconnectedTransport(),
                 System::nanoTime,
                 System::currentTimeMillis,
+                () -> 0,
                 new Random(1),
                 Runnable::run,
                 Runnable::run);

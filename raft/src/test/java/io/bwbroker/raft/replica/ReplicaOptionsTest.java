@@ -11,8 +11,7 @@ class ReplicaOptionsTest {
     @CsvSource({
         "bwbroker.minEntryIntervalMs, soon, is not an integer",
         "bwbroker.maxInFlightEntries, 0, is outside",
-        "bwbroker.heartbeatIntervalMs, 400, is outside",
-        "bwbroker.electOnDisconnect, yes, is not true or false"
+        "bwbroker.heartbeatIntervalMs, 400, is outside"
     })
     void invalidValueNamesItsKey(String key, String value, String expectedCause) {
         Properties properties = new Properties();

@@ -32,9 +32,11 @@ class CommitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"AWAITED, 0, 3", "DEFERRED, 50, 54"})
-    void urgencySetsTheDelayOfAnEntry(Urgency urgency, long minDelayMs, long maxDelayMs) {
+    @CsvSource({"AWAITED, 0, 0, 3", "AWAITED, 100, 40, 44", "DEFERRED, 0, 50, 54", "DEFERRED, 100, 50, 54"})
+    void urgencyAndPressureSetTheDelayOfAnEntry(
+            Urgency urgency, int pressurePercent, long minDelayMs, long maxDelayMs) {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        fixture.group.setProcessorPressurePercent(pressurePercent);
         fixture.scheduler.runFor(500);
         fixture.requestEntry(fixture.group.findLeader(), urgency, 64);
         assertThat(fixture.waitUntil("the entry is applied", () -> fixture.getCommittedCount() == 1))
@@ -44,8 +46,8 @@ class CommitTest {
     @Test
     void minimumIntervalPacesEntries() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.createOptions("minEntryIntervalMs", 10));
-        // The first two entries do not wait.
-        assertThat(fixture.commitEntries(102)).isBetween(1000L, 1020L);
+        // The first record of each entry arrives at most 2 ms after the previous entry.
+        assertThat(fixture.commitEntries(100)).isBetween(1000L, 1204L);
     }
 
     @Test

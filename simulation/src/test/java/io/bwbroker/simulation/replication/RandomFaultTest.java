@@ -68,10 +68,10 @@ class RandomFaultTest {
                     1024,
                     "maxInFlightEntries",
                     1 + random.nextInt(3),
-                    "lazyReplicationIntervalMs",
-                    random.nextInt(4) == 0 ? 0 : 100,
-                    "reportHighWatermarkEagerly",
-                    random.nextInt(4) == 0);
+                    "heartbeatIntervalMs",
+                    random.nextInt(4) == 0 ? 100 : 180,
+                    "minEntryIntervalMs",
+                    random.nextInt(4) == 0 ? 10 : 0);
             fixture = GroupFixture.startGroup(memberCount, seed, options);
             group = fixture.group;
             backups = IntStream.range(0, memberCount).mapToObj(group::copyDisk).toArray(SimulatedDisk[]::new);

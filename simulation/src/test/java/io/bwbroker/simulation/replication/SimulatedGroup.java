@@ -42,6 +42,7 @@ public final class SimulatedGroup<M extends StateMachine> {
     private final ReplicaOptions options;
     private final Function<SimulatedProcess, M> stateMachineFactory;
     private final SimulatedNetwork network;
+    private int processorPressurePercent;
     private final List<Member> members = new ArrayList<>();
 
     public SimulatedGroup(
@@ -135,6 +136,7 @@ public final class SimulatedGroup<M extends StateMachine> {
                 member.probe,
                 scheduler::getNowNanos,
                 process::getWallClockMs,
+                () -> processorPressurePercent,
                 new Random(random.nextLong()),
                 process::executeAfterDiskAccess,
                 process::execute);
@@ -247,6 +249,10 @@ public final class SimulatedGroup<M extends StateMachine> {
     /** Closes the connection between two members. It reopens by itself. */
     public void resetConnection(int index, int peerIndex) {
         network.resetConnection(index, peerIndex);
+    }
+
+    void setProcessorPressurePercent(int percent) {
+        processorPressurePercent = percent;
     }
 
     void setRoundTripMs(long roundTripMs) {

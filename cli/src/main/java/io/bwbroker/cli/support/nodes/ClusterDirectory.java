@@ -73,6 +73,6 @@ public record ClusterDirectory(Path path) {
                 config.pidFile().toString(),
                 domain.getLogFile(nodeId).toString(),
                 jvm.createCommand(domain.getConfigFile(nodeId)),
-                image == null ? null : image.createCommand(domainId, domain.getConfigFile(nodeId)));
+                image == null ? null : image.createCommand(domain.getConfigFile(nodeId)));
     }
 }

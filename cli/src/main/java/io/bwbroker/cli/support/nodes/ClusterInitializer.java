@@ -68,10 +68,7 @@ public final class ClusterInitializer {
             checkNothingIsOverwritten();
             Files.writeString(marker, Files.exists(directory.getTopologyFile()) ? "" : "topology");
             try {
-                writeFiles(jvm.withPacing(membersByDomain.values().stream()
-                        .flatMap(List::stream)
-                        .map(Member::host)
-                        .toList()));
+                writeFiles(jvm);
             } finally {
                 deletePartialOutput();
             }

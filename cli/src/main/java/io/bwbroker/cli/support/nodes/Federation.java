@@ -1,11 +1,7 @@
 package io.bwbroker.cli.support.nodes;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.bwbroker.proto.Terms;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /** The content of a topology file: every domain of a simulated federation, with its private terms and capacities. */
 public record Federation(
@@ -21,16 +17,6 @@ public record Federation(
 
     public int getNodeCount() {
         return domains.stream().mapToInt(Domain::nodeCount).sum();
-    }
-
-    /** Returns the first of the domains with the most neighbours, or empty if there is no link. */
-    Optional<String> findHub() {
-        SetMultimap<String, String> neighbours = LinkedHashMultimap.create();
-        for (Link link : links) {
-            neighbours.put(link.a(), link.b());
-            neighbours.put(link.b(), link.a());
-        }
-        return neighbours.keySet().stream().max(Comparator.comparingInt(neighbours.keys()::count));
     }
 
     public List<Link> getOwnedLinks(String domainId) {

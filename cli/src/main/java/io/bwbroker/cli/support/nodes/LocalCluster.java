@@ -56,12 +56,10 @@ public final class LocalCluster implements AutoCloseable {
         this.directory = directory;
         List<Domain> domains = new ArrayList<>();
         List<Domain> storedDomains = directory.readManifest().domains();
-        List<String> hosts = storedDomains.stream()
-                .flatMap(domain -> domain.nodes().stream())
-                .map(Node::host)
-                .toList();
-        NodeJvm pacedJvm = new NodeJvm(installation).withPacing(hosts);
-        Optional<NodeImage> image = NodeImage.select(installation, directory, hosts);
+        int nodeCount =
+                storedDomains.stream().mapToInt(domain -> domain.nodes().size()).sum();
+        NodeJvm jvm = new NodeJvm(installation);
+        Optional<NodeImage> image = NodeImage.select(installation, nodeCount);
         for (Domain stored : storedDomains) {
             Domain domain = new Domain(
                     stored.id(),
@@ -70,7 +68,7 @@ public final class LocalCluster implements AutoCloseable {
                     stored.customerTokens(),
                     stored.sites(),
                     stored.nodes().stream()
-                            .map(node -> directory.describeNode(stored.id(), node.id(), pacedJvm, image.orElse(null)))
+                            .map(node -> directory.describeNode(stored.id(), node.id(), jvm, image.orElse(null)))
                             .toList());
             domains.add(domain);
             probesByDomain.put(domain.id(), new DomainProbe(directory, domain));

@@ -25,41 +25,21 @@ public final class NodeImage {
             "-Dio.netty.leakDetection.level=disabled",
             "-Dbwbroker.trimHeap=true",
             "-Xmx512m",
-            "-Xmn32m",
-            // Near the machine's capacity, a round trip includes collections and waits for a processor in every domain.
-            // With the defaults, entries are then delayed and windows close while processors are still idle.
-            "-Dbwbroker.maxInFlightEntries=2",
-            "-Dbwbroker.maxEntryIntervalMs=20");
-
-    /** The state thread of the domain with the most neighbours limits the federation's rate. */
-    private static final List<String> HUB_FLAGS = List.of("-Xmn96m", "-Dbwbroker.ioThreads=true");
-
-    /** An entry costs the image about this share of what it costs a JVM, so entries may be that much closer together. */
-    private static final double ENTRY_COST_RATIO = 0.6;
+            "-Xmn32m");
 
     private final Installation installation;
     private final Path executable;
-    private final int entryIntervalMs;
-    private final Optional<String> hubId;
 
-    private NodeImage(Installation installation, int entryIntervalMs, Optional<String> hubId) {
+    private NodeImage(Installation installation) {
         this.installation = installation;
         this.executable = getExecutable(installation);
-        this.entryIntervalMs = entryIntervalMs;
-        this.hubId = hubId;
     }
 
-    /** Returns empty if the nodes of {@code directory} run as JVMs. {@code hosts} has one element for each node. */
-    static Optional<NodeImage> select(Installation installation, ClusterDirectory directory, List<String> hosts) {
-        if (!isPreferred(hosts.size()) || !Files.exists(getExecutable(installation))) {
-            return Optional.empty();
-        }
-        int jvmIntervalMs =
-                NodeJvm.computeEntryIntervalMs(hosts, Runtime.getRuntime().availableProcessors());
-        Optional<String> hubId = Optional.of(directory.getTopologyFile())
-                .filter(Files::exists)
-                .flatMap(file -> TopologyFile.read(file).findHub());
-        return Optional.of(new NodeImage(installation, (int) (ENTRY_COST_RATIO * jvmIntervalMs), hubId));
+    /** Returns empty if a federation of {@code nodeCount} nodes runs as JVMs. */
+    static Optional<NodeImage> select(Installation installation, int nodeCount) {
+        return isPreferred(nodeCount) && Files.exists(getExecutable(installation))
+                ? Optional.of(new NodeImage(installation))
+                : Optional.empty();
     }
 
     /** Returns whether {@code nodeCount} nodes run the image, provided that it exists. */
@@ -85,14 +65,10 @@ public final class NodeImage {
     }
 
     /** Of two values for one flag, the later applies. */
-    List<String> createCommand(String domainId, Path configFile) {
+    List<String> createCommand(Path configFile) {
         List<String> command = new ArrayList<>(List.of(executable.toString()));
         command.addAll(FLAGS);
-        if (hubId.equals(Optional.of(domainId))) {
-            command.addAll(HUB_FLAGS);
-        }
         command.add("-Djava.library.path=" + installation.getNativeDirectory());
-        command.add("-Dbwbroker.minEntryIntervalMs=" + entryIntervalMs);
         command.addAll(NodeJvm.listUserFlags());
         command.add(configFile.toString());
         return List.copyOf(command);

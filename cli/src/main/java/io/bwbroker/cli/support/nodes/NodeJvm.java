@@ -2,15 +2,12 @@ package io.bwbroker.cli.support.nodes;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Every JVM setting of a node. journal/jvm-settings.md has the measurements behind them. */
 public final class NodeJvm {
@@ -58,11 +55,6 @@ public final class NodeJvm {
     private static final List<String> DEDICATED_MACHINE_FLAGS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m", "-XX:MaxRAMPercentage=50");
 
-    /** An entry costs each of its nodes about 0.45 ms of CPU, so this keeps replication to under a quarter of the processors. */
-    private static final double ENTRY_INTERVAL_MS_PER_NODE_AND_CORE = 2.0;
-
-    private static final int MAX_ENTRY_INTERVAL_MS = 15;
-
     private final Installation installation;
     private final List<String> extraFlags;
 
@@ -74,25 +66,6 @@ public final class NodeJvm {
     private NodeJvm(Installation installation, List<String> extraFlags) {
         this.installation = installation;
         this.extraFlags = extraFlags;
-    }
-
-    /** Returns these settings with pacing for the fullest machine. {@code hosts} has one element for each node. */
-    NodeJvm withPacing(List<String> hosts) {
-        int intervalMs = computeEntryIntervalMs(hosts, Runtime.getRuntime().availableProcessors());
-        return new NodeJvm(
-                installation,
-                Stream.concat(Stream.of("-Dbwbroker.minEntryIntervalMs=" + intervalMs), extraFlags.stream())
-                        .toList());
-    }
-
-    static int computeEntryIntervalMs(List<String> hosts, int coreCount) {
-        Multiset<String> machines = HashMultiset.create();
-        hosts.forEach(host -> machines.add(host.startsWith("127.") ? "localhost" : host));
-        int nodeCount = machines.entrySet().stream()
-                .mapToInt(Multiset.Entry::getCount)
-                .max()
-                .orElse(0);
-        return Math.min(MAX_ENTRY_INTERVAL_MS, (int) (ENTRY_INTERVAL_MS_PER_NODE_AND_CORE * nodeCount / coreCount));
     }
 
     /**

@@ -7,7 +7,6 @@ import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -45,37 +44,13 @@ class NodeImageTest {
         Path jar = Files.createDirectory(home.resolve("lib")).resolve("node.jar");
         Files.writeString(jar, "old");
         Path executable = createExecutable();
-        assertThat(selectImage().orElseThrow().createCommand("a", Path.of("node.json")))
+        assertThat(selectImage().orElseThrow().createCommand(Path.of("node.json")))
                 .startsWith(executable.toString())
                 .endsWith("node.json");
 
         Files.writeString(jar, "changed");
 
         assertThat(selectImage()).isEmpty();
-    }
-
-    @Test
-    void givesIoThreadsOnlyToTheDomainWithTheMostNeighbours() throws IOException {
-        createExecutable();
-        Federation federation = TopologyFile.parse("topology.yaml", """
-                customers: [{id: customer}]
-                domains:
-                  - {id: a, nodes: 1, pricing: &pricing {setup_fee_micros: 1, micros_per_gbps_hour: 1}}
-                  - {id: b, nodes: 1, pricing: *pricing}
-                  - {id: c, nodes: 1, pricing: *pricing}
-                links:
-                  - {id: l1, a: a, b: b, owner: a, capacity_mbps: 1}
-                  - {id: l2, a: a, b: b, owner: a, capacity_mbps: 1}
-                  - {id: l3, a: c, b: b, owner: c, capacity_mbps: 1}
-                sites: [{id: site, domain: a, capacity_mbps: 1}]
-                """);
-        Files.writeString(home.resolve("topology.json"), TopologyFile.format(federation));
-
-        NodeImage image = selectImage().orElseThrow();
-
-        assertThat(List.of("a", "b", "c"))
-                .filteredOn(id -> image.createCommand(id, home).contains("-Dbwbroker.ioThreads=true"))
-                .containsExactly("b");
     }
 
     private Path createExecutable() throws IOException {
@@ -85,7 +60,6 @@ class NodeImageTest {
     }
 
     private Optional<NodeImage> selectImage() {
-        return NodeImage.select(
-                new Installation(home), new ClusterDirectory(home), Collections.nCopies(240, "127.1.1.1"));
+        return NodeImage.select(new Installation(home), 240);
     }
 }
