@@ -75,3 +75,40 @@ repetition after a reload sends the same group.
 
 A test of the maintenance tile failed once in CI and looked like a timing problem. It counted full links, and another test had left one full.
 The three browser classes pass when they run at once on two cores, with their clusters and browsers.
+
+## On the origin's feeds (1fe1ce6, df81fb3)
+
+The console had its own planner, which guessed from `replaces`, `extends` and `diverse_from` which reservations form a feed. Moving a
+match turned a 2 Gbps backup to another studio into a copy of its primary, and a rerouted feed was listed as released. The console now
+lists the origin's feeds and sends revisions with only the edited fields. Every purchase is one group for each origin, so one form and
+one stored purchase replace the separate ones of a feed, an extension and a match. The three test classes named above became the
+scenarios of `ConsoleIT`, with one cluster and one browser.
+
+| Question | Chosen | Rejected, without being built |
+| --- | --- | --- |
+| A match with several origins | Quote again, send one origin at a time, stop at a refusal, and say so on the button. | Releasing the first part after a refusal: its setup fees are not refunded. Refusing such a match: it is a real case. |
+| Which origins an action on a label needs | Those that the index knows to have the label. The page names the others that do not answer. | Asking all with a short timeout: each action would wait for a dead carrier. |
+| Clicks lost to a poll | No update of a list while one of its buttons is pressed. | Patching rows in place: the pressed button would open another feed. |
+| A transit carrier's rate | Admission decisions, with the origin's setups below them. | Setups alone are counted only at origins, and a sum over some carriers cannot count each once. |
+
+What a quote binds needed two tries. With only a price limit for each member, the first match with a backup on the preset `medium` was
+refused: the primary took another route within its limit, which left the backup 150.02 USD against a quoted 149.54. The test topology
+has only two routes and could not show this. A protected primary now gets its quoted path. The origin stores that path and the
+limit with the feed, so a free revision follows the purchase and restores the typed values. Afterwards 20 of 20 quoted purchases on `medium` were
+confirmed: new feeds, added backups and changed destinations. A limit on a request that the origin does not store would remove that second step.
+
+The index first dropped all but 200 changes of a burst and left them to the next listing. It now keeps them for later polls. Measured once
+each in headless Chromium, on `medium` with 80,000 feeds and a shared 32-core machine at a load average of about 95:
+
+| | Dropping | Keeping |
+| --- | --- | --- |
+| Page opened until the list is complete and says so | 7.2 s, and 69 s in a second run, where past events counted as a burst | 8.5 s |
+| Outage of 1,143 feeds until the first announcement | 2.1 s | 1.8 s |
+| Until all of them are listed as impaired | 49 s | 11.5 s |
+| Repair until the announcement is gone | 65 s | 12.7 s |
+
+Searches took 70 to 140 ms. With the three nodes of an unrelated origin killed, extending a match took 0.13 and 0.20 s. The console's
+process had 1.0 to 1.7 GiB resident, with the JVM's default heap limit.
+
+A browser test found that the second click of a double click on Extend landed on Release, which the result's notice had moved under the
+pointer. A second click on another element is now ignored.

@@ -185,6 +185,7 @@ export class FeedFields {
       ...(isEdited(maxPrice) && { max_price_micros: parseMicros(maxPrice.value) }),
       ...(isEdited(percent) && { reroute_percent: parsePercent(percent.value) }),
     };
-    return { origin: feed.origin, feed_id: feed.feed_id, revision };
+    const maxPriceMicros = isEdited(maxPrice) ? revision.max_price_micros : feed.max_price_micros;
+    return { origin: feed.origin, feed_id: feed.feed_id, revision, max_price_micros: maxPriceMicros };
   }
 }

@@ -62,7 +62,7 @@ export class Purchases {
     const confirmed = [];
     const costs = [];
     for (const [origin, group] of Map.groupBy(members, (member) => member.origin)) {
-      const purchase = { origin, group_id: `console-${crypto.randomUUID()}`, members: group };
+      const purchase = { origin, group_id: `console-${crypto.randomUUID().slice(-12)}`, members: group };
       costs.push(
         await this.#sendPurchase(purchase).catch((failure) => {
           const note = confirmed.length > 0 ? ` Other carriers have already confirmed ${formatIds(confirmed)}.` : "";

@@ -49,7 +49,7 @@ export class Quotation {
   #feeds;
 
   /**
-   * @param {object[]} feeds
+   * @param {FeedOrder[]} feeds
    * @param {QuotedMember[]} members
    */
   constructor(feeds, members) {
@@ -61,7 +61,7 @@ export class Quotation {
     this.netMicros = sumMicros(members.map(({ quote }) => computeNetMicros(quote)));
   }
 
-  /** @param {object[]} feeds new feeds, or booked ones with a `revision` */
+  /** @param {FeedOrder[]} feeds new feeds, or booked ones with a `revision` */
   static async fetchQuotes(feeds) {
     return new Quotation(feeds, await callApi("quote", { feeds }));
   }
@@ -71,28 +71,52 @@ export class Quotation {
     return this.originCount > 1 ? Quotation.fetchQuotes(this.#feeds) : this;
   }
 
-  /** Returns the members, each available one limited to its quoted price. Paths stay open, since members compete for them. */
+  /**
+   * Returns the members, each available one limited to its quoted price. An origin spreads load over routes of
+   * different prices, and routes around only `max_price_micros`. That limit and a `path` stay with the feed, so the
+   * free revision `follow_up` restores the user's own values after the purchase.
+   * @returns {Member[]}
+   */
   limitMembers() {
-    const limits = this.members.map(({ quote }) => (quote.available ? quote.total_micros : undefined));
-    for (const [index, { request }] of this.members.entries()) {
-      // A primary is routed before its backup, which follows it, and could take the only cheap path from it.
-      const [primaryLimit, backupLimit] = limits.slice(index, index + 2);
-      if (request?.protectable && primaryLimit && backupLimit && BigInt(primaryLimit) > BigInt(backupLimit)) {
-        limits.splice(index, 2, backupLimit, primaryLimit);
-      }
-    }
     const recent = Date.now() - this.#timeMs < QUOTED_START_VALIDITY_MS;
-    return this.members.map(({ origin, id, request, revision, quote }, index) => ({
-      origin,
-      id,
-      request: request && {
-        start: recent ? quote.start : undefined,
-        ...request,
-        max_price_micros: limits[index] ?? request.max_price_micros,
-      },
-      // A request's limit stays with its feed, so a free revision then replaces the quoted price by the typed limit.
-      follow_up: request && !request.diverse_from ? { max_price_micros: request.max_price_micros ?? null } : undefined,
-      revision: revision && { ...revision, max_total_micros: limits[index] },
-    }));
+    return this.members.map(({ origin, id, request, revision, quote }) => {
+      if (!quote.available) {
+        return { origin, id, request, revision };
+      }
+      if (request) {
+        // On another path, a primary could take the carriers of its quoted backup.
+        const route = request.protectable && { path: quote.path, protectable: undefined };
+        const followUp = { max_price_micros: request.max_price_micros ?? null, ...(route && { path: null }) };
+        return {
+          origin,
+          id,
+          request: {
+            start: recent ? quote.start : undefined,
+            ...request,
+            ...route,
+            max_price_micros: quote.total_micros,
+          },
+          follow_up: request.diverse_from ? undefined : followUp,
+        };
+      }
+      const limited = { ...revision, max_total_micros: quote.total_micros };
+      if (!(revision?.backup || revision?.destination) || quote.reservations.length === 0) {
+        return { origin, id, revision: limited };
+      }
+      const feed = this.#feeds.find((row) => row.origin === origin && row.feed_id === id);
+      const [maxMicros] = quote.reservations
+        .map((part) => BigInt(part.total_micros ?? 0))
+        .sort((first, second) => Number(second - first));
+      return {
+        origin,
+        id,
+        revision: {
+          ...limited,
+          max_price_micros: String(maxMicros),
+          ...(revision.destination && { path: quote.path }),
+        },
+        follow_up: { max_price_micros: feed?.max_price_micros ?? null, ...(revision.destination && { path: null }) },
+      };
+    });
   }
 }

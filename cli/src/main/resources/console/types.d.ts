@@ -162,12 +162,19 @@ interface LabelSummary {
   net_micros: Micros;
   origins_by_freshness: OriginsByFreshness;
 }
+/** The values of a new feed, or a booked feed's `revision`. `max_price_micros` is the limit that the feed is to have. */
+interface FeedOrder {
+  origin?: string;
+  feed_id: string;
+  max_price_micros?: Micros | null;
+}
 /** A request for a new feed or backup, or a revision of a feed. The page passes their other fields back unread. */
 interface Member {
   origin: string;
   id: string;
   request?: { protectable?: boolean; diverse_from?: string; max_price_micros?: Micros };
-  revision?: { extend_s?: number };
+  revision?: { extend_s?: number; backup?: boolean; destination?: string };
+  follow_up?: object;
 }
 interface QuotedMember extends Member {
   quote: Quote;

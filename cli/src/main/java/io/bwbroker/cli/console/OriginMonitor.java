@@ -7,10 +7,11 @@ import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.WrittenOffException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ final class OriginMonitor {
     private static final int RELOAD_IDLE_FACTOR = 20;
 
     private static final Duration RELOAD_TIMEOUT = Duration.ofMinutes(10);
-    /** Each changed feed costs a call, so the rest of a larger burst is left to the next listing. */
+    /** Each changed feed costs a call, so the rest of a larger burst waits for later polls or the next listing. */
     private static final int MAX_LOOKUPS_PER_POLL = 200;
 
     enum Freshness {
@@ -46,13 +47,19 @@ final class OriginMonitor {
     private final Map<String, Entry> entriesByFeedId = new ConcurrentHashMap<>();
     /** The last release or termination in each feed. A feed's document omits its released reservations. */
     private final Map<String, Event> releasesByFeedId = new ConcurrentHashMap<>();
-    /** The time at which the last complete listing began. */
-    private final PolledValue<Long> listingNanos =
-            new PolledValue<>(this::listFeeds, RELOAD_TIMEOUT, RELOAD_IDLE_FACTOR);
 
-    private final PolledValue<Long> eventPoll = new PolledValue<>(this::applyEvents, RELOAD_TIMEOUT, 0);
-    private volatile long eventCursor;
-    private volatile long lastSkipNanos = System.nanoTime();
+    private final PolledValue<Boolean> listing = new PolledValue<>(this::listFeeds, RELOAD_TIMEOUT, RELOAD_IDLE_FACTOR);
+    private final PolledValue<Freshness> eventPoll = new PolledValue<>(this::applyEvents, RELOAD_TIMEOUT, 0);
+    /** The feeds to read again, and when their last event was received. Only {@code eventPoll} uses it. */
+    private final SequencedMap<String, Long> changeNanosByFeedId = new LinkedHashMap<>();
+    /** The same for outages and terminations, which a burst of bookings must not delay. */
+    private final SequencedMap<String, Long> disruptionNanosByFeedId = new LinkedHashMap<>();
+
+    private long eventCursor;
+    /** The first listing begins after the past events are read, so those need no lookup. */
+    private volatile boolean pastEventsRead;
+    /** When the last complete listing began. */
+    private volatile long listingNanos = System.nanoTime();
 
     /** {@code domainDown} reports a failed origin long before a call of {@code client} times out. */
     OriginMonitor(BrokerClient client, BooleanSupplier domainDown) {
@@ -61,14 +68,12 @@ final class OriginMonitor {
     }
 
     Freshness pollFreshness() {
-        eventPoll.poll();
-        Optional<Long> startNanos = listingNanos.poll();
-        if (listingNanos.hasFailed() || domainDown.getAsBoolean()) {
+        Optional<Freshness> freshness = eventPoll.poll();
+        boolean listed = pastEventsRead && listing.poll().isPresent();
+        if (eventPoll.hasFailed() || listing.hasFailed() || domainDown.getAsBoolean()) {
             return Freshness.STALE;
         }
-        return startNanos
-                .map(nanos -> nanos - lastSkipNanos < 0 ? Freshness.LAGGING : Freshness.CURRENT)
-                .orElse(Freshness.LOADING);
+        return freshness.filter(_ -> listed).orElse(Freshness.LOADING);
     }
 
     Stream<FeedSummary> streamSummaries() {
@@ -120,7 +125,7 @@ final class OriginMonitor {
         return request.requestId().equals(request.feedId());
     }
 
-    private long listFeeds() {
+    private boolean listFeeds() {
         long startNanos = System.nanoTime();
         Stream.of("pending", "refused")
                 .flatMap(outcome -> client.list(new ReservationFilter(outcome, null, null, null, null, null)))
@@ -128,34 +133,42 @@ final class OriginMonitor {
                 .forEach(request -> storeSummary(FeedSummary.fromRequest(request), startNanos));
         client.listFeeds(ReservationFilter.ALL)
                 .forEach(feed -> storeSummary(FeedSummary.fromFeed(feed, isTerminated(feed)), startNanos));
-        return startNanos;
+        listingNanos = startNanos;
+        return true;
     }
 
-    /** Outages and terminations have their own share of the lookups, so that a burst of bookings cannot hide them. */
-    private long applyEvents() {
-        long startNanos = System.nanoTime();
-        SequencedSet<String> disruptedIds = new LinkedHashSet<>();
-        SequencedSet<String> changedIds = new LinkedHashSet<>();
-        long nextSeq = client.getEvents().readPages(eventCursor, page -> {
-            for (Event event : page.events()) {
-                if (event.type().equals("released") || event.type().equals("terminated")) {
-                    releasesByFeedId.put(event.feedId(), event);
-                }
-                SequencedSet<String> feedIds = event.cause() == null ? changedIds : disruptedIds;
-                feedIds.addLast(event.feedId());
-                if (feedIds.size() > MAX_LOOKUPS_PER_POLL) {
-                    feedIds.removeFirst();
-                    lastSkipNanos = startNanos;
-                }
-            }
-        });
-        refreshSummaries(Stream.concat(disruptedIds.stream(), changedIds.stream()));
-        eventCursor = nextSeq;
-        return nextSeq;
+    private Freshness applyEvents() {
+        eventCursor =
+                client.getEvents().readPages(eventCursor, page -> page.events().forEach(this::recordEvent));
+        pastEventsRead = true;
+        refreshLatestFeeds(disruptionNanosByFeedId);
+        refreshLatestFeeds(changeNanosByFeedId);
+        return disruptionNanosByFeedId.isEmpty() && changeNanosByFeedId.isEmpty()
+                ? Freshness.CURRENT
+                : Freshness.LAGGING;
+    }
+
+    private void recordEvent(Event event) {
+        if (event.type().equals("released") || event.type().equals("terminated")) {
+            releasesByFeedId.put(event.feedId(), event);
+        }
+        if (pastEventsRead) {
+            (event.cause() == null ? changeNanosByFeedId : disruptionNanosByFeedId)
+                    .putLast(event.feedId(), System.nanoTime());
+        }
+    }
+
+    private void refreshLatestFeeds(SequencedMap<String, Long> eventNanosByFeedId) {
+        eventNanosByFeedId.values().removeIf(eventNanos -> eventNanos - listingNanos < 0);
+        List<String> feedIds = eventNanosByFeedId.reversed().keySet().stream()
+                .limit(MAX_LOOKUPS_PER_POLL)
+                .toList();
+        refreshSummaries(feedIds.stream());
+        feedIds.forEach(eventNanosByFeedId::remove);
     }
 
     /** Stores {@code summary} unless a call that began after {@code readNanos} has returned the feed. */
-    void storeSummary(FeedSummary summary, long readNanos) {
+    private void storeSummary(FeedSummary summary, long readNanos) {
         entriesByFeedId.merge(
                 summary.feedId(),
                 new Entry(summary, readNanos),

@@ -106,6 +106,29 @@ abstract class BookingScenarios extends ConsoleFixture {
     }
 
     @Test
+    void findsTheQuotedRouteToANewDestinationAndKeepsTheFeedsLimit() throws Exception {
+        reserveFeed(
+                "redirected",
+                createRequest("stadium", "newsroom", 1000).start(tomorrow).maxPriceMicros(50_000_000L));
+        openPanel("redirected");
+        for (String destination : List.of("remote", "newsroom", "remote", "newsroom")) {
+            openChange();
+            browser.typeText("[name=destination]", destination);
+            browser.click("#quote");
+            browser.awaitText("#booking-result", "Difference");
+            boolean throughB = browser.getText("#booking-result").contains("a → b");
+            browser.click("#book");
+            browser.awaitCount("#booking[open]", 0);
+
+            Feed feed = getFeed("a", "redirected");
+            assertThat(feed.destination()).isEqualTo(destination);
+            assertThat(feed.reservations().getFirst().path()).startsWith(throughB ? "ab" : "ac");
+            assertThat(feed.maxPriceMicros()).isEqualTo(50_000_000);
+            assertThat(feed.path()).isEmpty();
+        }
+    }
+
+    @Test
     void buysNothingAboveTheQuoteAndShowsLargeAmountsExactly() throws Exception {
         fillBooking("repriced", "stadium", "newsroom");
         browser.click("[name=backup]");
@@ -127,6 +150,7 @@ abstract class BookingScenarios extends ConsoleFixture {
         assertThat(listBookedReservations())
                 .extracting(Reservation::totalMicros)
                 .containsExactlyInAnyOrder(9_007_199_256_740_993L, 9_007_199_260_740_993L);
+        assertThat(getFeed("a", "repriced:r1").path()).isEmpty();
         openPanel("repriced");
         browser.awaitText("#details", "Status.refused");
     }
