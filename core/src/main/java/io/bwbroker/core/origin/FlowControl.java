@@ -3,6 +3,7 @@ package io.bwbroker.core.origin;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.signalling.CreditExchange;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Reservation;
@@ -22,6 +23,7 @@ final class FlowControl {
         this.state = state;
         this.scheduler = scheduler;
         this.queue = new RequestQueue(scheduler, options.shedThreshold());
+        queue.setCredits(Map.of(List.of(state.getDomainId()), CreditExchange.MIN_HOLD_LIMIT));
     }
 
     void setCredits(Map<List<String>, Integer> creditsByPrefix) {

@@ -17,14 +17,20 @@ import java.util.Map;
 /**
  * Turns this domain's backlog into credit, and shares it, and the credit that it gets from downstream, between its upstream
  * neighbours and its own origin. A credit is a number of undecided attempts whose routes continue with one sequence of domains,
- * its prefix. While no domain is congested there is no credit and no report. See docs/overload.md.
+ * its prefix. While no domain is congested there is no report. See docs/overload.md.
  */
 public final class CreditExchange {
     /** A smaller backlog is no congestion, however long it lasts. */
-    private static final int MIN_TARGET_BACKLOG = 64;
+    private static final int MIN_TARGET_BACKLOG = 384;
 
     /** Beyond that, the target is the number of holds that the log makes durable in this time. */
-    private static final int TARGET_DRAIN_MS = 100;
+    private static final int TARGET_DRAIN_MS = 150;
+
+    /** Signals that wait for the state thread cannot be counted, but each stands for an undecided hold, so those have a limit too. */
+    private static final int HOLD_LIMIT_PER_TARGET = 2;
+
+    /** The credit of a domain that has measured nothing yet. */
+    public static final int MIN_HOLD_LIMIT = HOLD_LIMIT_PER_TARGET * MIN_TARGET_BACKLOG;
 
     /** A report applies for this long, and a domain reports for this long after it was last congested. */
     private static final long REPORT_LIFETIME_MS = 1000;
@@ -46,7 +52,7 @@ public final class CreditExchange {
     private long lastDrainMs;
     private long lastDrainedCount;
     private int targetBacklog = MIN_TARGET_BACKLOG;
-    private boolean aboveTarget;
+    private boolean aboveCredit;
     private long congestionEndMs;
 
     CreditExchange(
@@ -82,7 +88,7 @@ public final class CreditExchange {
         long nowMs = environment.getMonotonicMs();
         reportsByNeighbour.values().removeIf(report -> nowMs >= report.expiryMs);
         List<Participation> holds = participations.streamRecent().toList();
-        int ownCredit = holds.size() + measureSpareBacklog(holds, nowMs);
+        int ownCredit = measureOwnCredit(holds, nowMs);
 
         Map<List<String>, Pool> poolsByPrefix = new LinkedHashMap<>();
         for (Participation hold : holds) {
@@ -98,8 +104,8 @@ public final class CreditExchange {
         return !holds.isEmpty();
     }
 
-    /** Returns the target less the backlog. Only a backlog that two checks in a row have seen is congestion, so a pause is none. */
-    private int measureSpareBacklog(List<Participation> holds, long nowMs) {
+    /** Returns the holds that this domain can take. Only an excess that two checks in a row have seen is congestion, so a pause is none. */
+    private int measureOwnCredit(List<Participation> holds, long nowMs) {
         int backlog =
                 (int) holds.stream().filter(hold -> !hold.holdEntry.isDurable()).count();
         long drainedCount = participations.getAddedCount() - backlog;
@@ -111,13 +117,19 @@ public final class CreditExchange {
             lastDrainedCount = drainedCount;
             lastDrainMs = nowMs;
         }
-        boolean wasAboveTarget = aboveTarget;
-        aboveTarget = backlog > targetBacklog;
-        // Credit keeps the backlog near the target, so congestion ends only when the senders no longer use it.
-        if ((aboveTarget && wasAboveTarget) || (nowMs < congestionEndMs && backlog > targetBacklog / 2)) {
+        int credit = Math.min(getHoldLimit(), holds.size() - backlog + targetBacklog);
+        boolean wasAboveCredit = aboveCredit;
+        aboveCredit = holds.size() > credit;
+        // Credit keeps the load near its limits, so congestion ends only when the senders use less than half of them.
+        boolean busy = backlog > targetBacklog / 2 || holds.size() > getHoldLimit() / 2;
+        if ((aboveCredit && wasAboveCredit) || (nowMs < congestionEndMs && busy)) {
             congestionEndMs = nowMs + REPORT_LIFETIME_MS;
         }
-        return targetBacklog - backlog;
+        return credit;
+    }
+
+    private int getHoldLimit() {
+        return HOLD_LIMIT_PER_TARGET * targetBacklog;
     }
 
     private static void countDownstreamUse(Map<List<String>, Pool> poolsByPrefix, Report report, LocalAttempt local) {
@@ -155,6 +167,7 @@ public final class CreditExchange {
                                 .setAttemptCount(share));
             }
         });
+        sharesByPrefix.putIfAbsent(ownPrefix, getHoldLimit());
         reports.remove("");
         reports.forEach((neighbourId, report) -> environment.sendSignal(
                 neighbourId,

@@ -116,11 +116,13 @@ class CreditTest {
 
     @Test
     void slowLogIsSharedByNeighbourAndDelaysNoOtherRoute() {
-        domains.get("h").holdCostMs = 1;
+        domains.get("h").holdCostMs = 0.25;
         Runnable flood = () -> {
-            reserve("jelvane", "a", "h");
-            reserve("jelvane", "b", "h");
-            reserve("jelvane", "c", "h");
+            for (int count = 0; count < 3; count++) {
+                reserve("jelvane", "a", "h");
+                reserve("jelvane", "b", "h");
+                reserve("jelvane", "c", "h");
+            }
             if (nowMs % 100 == 0) {
                 reserve("second", "a", "h");
                 reserve("jelvane", "a", "y");
@@ -130,16 +132,16 @@ class CreditTest {
         latenciesByFlow.clear();
         runFor(4000, flood);
 
-        // The hub confirms at most 4,000 in that time.
-        assertThat(latenciesByFlow.get("jelvane c h").getCount()).isBetween(1600L, 2300L);
-        assertThat(latenciesByFlow.get("jelvane a h").getCount()).isBetween(800L, 1200L);
-        assertThat(latenciesByFlow.get("jelvane b h").getCount()).isBetween(800L, 1200L);
+        // The hub confirms at most 16,000 in that time.
+        assertThat(latenciesByFlow.get("jelvane c h").getCount()).isBetween(6400L, 9200L);
+        assertThat(latenciesByFlow.get("jelvane a h").getCount()).isBetween(3200L, 4800L);
+        assertThat(latenciesByFlow.get("jelvane b h").getCount()).isBetween(3200L, 4800L);
         assertThat(latenciesByFlow.values().stream()
                         .mapToLong(LongSummaryStatistics::getCount)
                         .sum())
-                .isGreaterThan(3600);
-        // The fixed credits alone would put 1,536 holds, or 1.5 s, before each of a setup's two entries.
-        assertThat(latenciesByFlow.get("second a h").getMax()).isLessThan(500);
+                .isGreaterThan(14_400);
+        // Each of its two entries waits behind a backlog of about 150 ms.
+        assertThat(latenciesByFlow.get("second a h").getMax()).isLessThan(750);
         assertThat(latenciesByFlow.get("jelvane a y").getMax()).isLessThan(20);
     }
 

@@ -2,16 +2,20 @@ package io.bwbroker.node.http.transport;
 
 /**
  * Chooses the {@code Retry-After} of a 429. Each shed request gets the next free time slot, so that the retries return
- * at twice the rate at which the node serves, however many clients wait. See journal/overload.md.
+ * at twice the highest rate at which the node has recently served, however many clients wait. See journal/overload.md.
  */
 final class RetryDelay {
-    private static final long MAX_DELAY_MS = 30_000;
-    private static final int MIN_SERVED_PER_S = 100;
+    /** A node gets faster as other origins finish, so a longer prediction would leave it idle while its clients sleep. */
+    private static final long MAX_DELAY_MS = 10_000;
+
+    /** A burst is shed before the node has measured what it can serve. */
+    private static final int MIN_SERVED_PER_S = 500;
+
     private static final long WINDOW_MS = 1_000;
 
     private long windowStartMs;
     private int servedCount;
-    private long previousServedPerS;
+    private long peakServedPerS;
     private double nextSlotMs;
 
     RetryDelay(long nowMs) {
@@ -28,14 +32,16 @@ final class RetryDelay {
     /** Returns the delay of a shed request in seconds, from 1 to 30. */
     int countShedRequest(long nowMs) {
         advanceWindow(nowMs);
-        double slotMs = 1_000.0 / (2 * Math.max(MIN_SERVED_PER_S, previousServedPerS));
+        double slotMs = 1_000.0 / (2 * Math.max(Math.max(MIN_SERVED_PER_S, servedCount), peakServedPerS));
         nextSlotMs = Math.clamp(nextSlotMs + slotMs, (double) nowMs, (double) (nowMs + MAX_DELAY_MS));
         return Math.max(1, (int) Math.ceil((nextSlotMs - nowMs) / 1_000));
     }
 
     private void advanceWindow(long nowMs) {
         if (nowMs - windowStartMs >= WINDOW_MS) {
-            previousServedPerS = servedCount * 1_000L / (nowMs - windowStartMs);
+            long elapsedMs = nowMs - windowStartMs;
+            peakServedPerS = Math.max(
+                    servedCount * 1_000L / elapsedMs, peakServedPerS - peakServedPerS * elapsedMs / MAX_DELAY_MS);
             servedCount = 0;
             windowStartMs = nowMs;
         }
