@@ -41,8 +41,7 @@ class LogLoaderTest {
     private static final int FRAME_BYTES = 2 * BLOCK_BYTES;
 
     private static SegmentedRaftLog openLog(Path directory) {
-        return SegmentedRaftLog.open(
-                directory, new TestStateThread(), new LogOptions(SEGMENT_BYTES, SEGMENT_BYTES, 0));
+        return SegmentedRaftLog.open(directory, new TestStateThread(), new LogOptions(SEGMENT_BYTES, SEGMENT_BYTES, 0));
     }
 
     private static List<Path> createLog(Path directory, int frameCount) throws IOException {
