@@ -117,8 +117,8 @@ public final class Coordinator implements OriginListener {
     }
 
     @Override
-    public void onCredits(Map<List<String>, Integer> creditsByPrefix) {
-        flowControl.setCredits(creditsByPrefix);
+    public void onCredits(Map<List<String>, Integer> creditsByPrefix, boolean congested) {
+        flowControl.setCredits(creditsByPrefix, congested);
     }
 
     RequestResolver getResolver() {

@@ -26,8 +26,8 @@ final class FlowControl {
         queue.setCredits(Map.of(List.of(state.getDomainId()), CreditExchange.MIN_HOLD_LIMIT));
     }
 
-    void setCredits(Map<List<String>, Integer> creditsByPrefix) {
-        congested = !creditsByPrefix.isEmpty();
+    void setCredits(Map<List<String>, Integer> creditsByPrefix, boolean congested) {
+        this.congested = congested;
         queue.setCredits(creditsByPrefix);
     }
 

@@ -177,7 +177,7 @@ public final class CreditExchange {
                                 .build()
                                 .toByteString())
                         .build()));
-        origin.onCredits(sharesByPrefix);
+        origin.onCredits(sharesByPrefix, !poolsByPrefix.isEmpty());
     }
 
     /**

@@ -9,6 +9,6 @@ public interface OriginListener {
     /** Receives a signal that has reached the origin. */
     void onUpstreamSignal(AttemptSignal signal);
 
-    /** Replaces the origin's credits. Each prefix starts with this domain. See {@link CreditExchange}. */
-    void onCredits(Map<List<String>, Integer> creditsByPrefix);
+    /** Replaces the origin's credits. Each prefix starts with this domain. {@code congested} says whether any comes from a congested domain. See {@link CreditExchange}. */
+    void onCredits(Map<List<String>, Integer> creditsByPrefix, boolean congested);
 }
