@@ -59,6 +59,9 @@ final class Rerouter {
     private final Map<FeedWatch, Long> startTimesMs = new HashMap<>();
     private RerouteFailures failures = new RerouteFailures();
     private boolean sweeping;
+    /** Whether this pass may have missed a running feed. It then leaves the scheduled ones to the next pass, which follows at once. */
+    private boolean runningFeedWaits;
+
     private boolean tickScheduled;
 
     Rerouter(StoreReader reader, ClockGuard clockGuard, Coordinator coordinator, BooleanSupplier operating) {
@@ -79,6 +82,7 @@ final class Rerouter {
         if (startTimesMs.size() < getWindowSize()) {
             startFeed(feed);
         } else {
+            runningFeedWaits |= hasStarted(feed);
             sweep.start();
         }
     }
@@ -108,6 +112,7 @@ final class Rerouter {
 
     private Sweep.PageReader<Optional<FeedState>> createPageReader() {
         sweeping = true;
+        runningFeedWaits = false;
         failures = new RerouteFailures();
         long nowS = feeds.getNowS();
         return (history, cursor) -> readPage(history, cursor, nowS);
@@ -144,7 +149,8 @@ final class Rerouter {
             if (page.isEmpty()) {
                 sweep.resume();
             }
-            if (hasChanged(feed) || !listEnded(feed).isEmpty() || findCandidate(feed, Set.of()) != null) {
+            if ((!runningFeedWaits || hasStarted(feed))
+                    && (hasChanged(feed) || !listEnded(feed).isEmpty() || findCandidate(feed, Set.of()) != null)) {
                 startFeed(feed);
             }
         }
@@ -271,6 +277,10 @@ final class Rerouter {
                         && !failures.mustFail(planner, old))
                 .findFirst()
                 .orElse(null);
+    }
+
+    private boolean hasStarted(FeedState feed) {
+        return feed.getIntent().getStartS() <= feeds.getNowS();
     }
 
     private boolean hasChanged(FeedState feed) {
