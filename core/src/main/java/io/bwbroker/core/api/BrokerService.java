@@ -28,7 +28,7 @@ public interface BrokerService {
 
     void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback);
 
-    /** Replies with a {@code RELEASED} reservation, or with a {@code RELEASING} one after 5 s. */
+    /** Replies with a {@code RELEASED} reservation, or after 5 s with one that has {@code release_pending} set. */
     void release(String customer, String requestId, Consumer<Reply<Reservation>> callback);
 
     /** Replies with what {@link #reserve} would give now: the phase is {@code CONFIRMED} or {@code REFUSED}. */

@@ -247,6 +247,8 @@ public final class CustomerHandler {
             coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
         }
+        call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(
+                getExisting(key).toBuilder().setReleasePending(true).build())));
         awaitRelease(
                 Reservations.createKey(present),
                 call,
@@ -258,7 +260,6 @@ public final class CustomerHandler {
         if (reservation.getPhase() == Reservation.Phase.RELEASED) {
             onReleased.run();
         } else {
-            call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key))));
             coordinator.startRelease(reservation).addListener(call, _ -> awaitRelease(key, call, onReleased));
         }
     }

@@ -120,8 +120,7 @@ public final class ReservationRoutes {
         String requestId = call.getParameter();
         call.<Reservation>callBroker(
                 callback -> broker.release(getCustomer(call), requestId, callback),
-                reservation -> sendDocument(
-                        call, reservation.getPhase() == Reservation.Phase.RELEASED ? 200 : 202, reservation),
+                reservation -> sendDocument(call, reservation.getReleasePending() ? 202 : 200, reservation),
                 failure -> {
                     if (failure.kind() == Reply.Kind.CONFLICT) {
                         fetchReservation(call, reservation -> resolveReleaseConflict(call, reservation, failure));

@@ -43,6 +43,7 @@ public final class Outcomes {
                 .clearExtensions()
                 .clearDisruptions()
                 .clearLockedFeedIds()
+                .clearReleasePending()
                 .clearEffectiveRequest()
                 .clearBackups();
         outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);

@@ -110,6 +110,21 @@ class FeedTest {
         assertThat(feed.listLive(false)).extracting(Reservation::getRequestId).containsExactly("larger");
     }
 
+    @Test
+    void releaseIsPendingUntilTheRerouteIsReleased() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.cutLink(feed.reserve("feed", createRequest()).getPath(0));
+        feed.scenario.dropTypes(Signal.Type.RELEASE);
+        assertThat(feed.awaitReply(feed.scenario.release("feed")).getValue())
+                .returns("feed", Reservation::getRequestId)
+                .returns(true, Reservation::getReleasePending);
+
+        feed.scenario.dropTypes();
+        assertThat(feed.awaitReply(feed.scenario.release("feed")).getValue().getReleasePending())
+                .isFalse();
+        assertThat(feed.listLive(false)).isEmpty();
+    }
+
     /** Odd seeds have a running feed. Each revision may race with an outage and a failover. */
     @ParameterizedTest
     @MethodSource("listSeeds")
