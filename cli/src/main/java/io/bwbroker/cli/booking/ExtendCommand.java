@@ -11,6 +11,7 @@ import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Refusal;
+import io.bwbroker.client.Reservation;
 import io.bwbroker.core.model.names.Identifiers;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -113,7 +114,15 @@ public final class ExtendCommand extends CustomerCommand {
         List<Refusal> refusals = new ArrayList<>();
         Map<String, FeedRevision> revisions = new TreeMap<>();
         for (String feedId : feedIds) {
-            if (feedIds.size() == 1 || origin.getRevision(feedId, name).isPresent()) {
+            boolean repeated = origin.getRevision(feedId, name).isPresent();
+            // Earlier releases booked FEED:NAME without a revision.
+            Optional<Reservation> earlier = Optional.of(feedId + ":" + name)
+                    .filter(id -> !repeated && Identifiers.isValidRequestId(id))
+                    .flatMap(origin::get)
+                    .filter(extension -> extension.extendedRequestId() != null);
+            if (earlier.isPresent()) {
+                earlier.map(Reservation::refusal).ifPresent(refusals::add);
+            } else if (repeated || feedIds.size() == 1) {
                 Optional.ofNullable(origin.reviseFeed(feedId, name, revision).refusal())
                         .ifPresent(refusals::add);
             } else {

@@ -183,7 +183,7 @@ public final class BookCommand implements Callable<Integer> {
         parser.listNoteRows()
                 .forEach(row -> printNote("row %d is no feed, and is skipped: %s"
                         .formatted(row.number(), String.join(" ", row.cells()).strip())));
-        if (!labelColumns.getNames().isEmpty()) {
+        if (!rows.isEmpty() && !labelColumns.getNames().isEmpty()) {
             printNote("Labels: " + String.join(", ", labelColumns.getNames()));
         }
         if (!labelColumns.getIgnoredHeadings().isEmpty()) {

@@ -115,7 +115,8 @@ class FeedCommandsIT {
     @Test
     void paysForNoTimeTwiceWhenAnExtendedFeedIsDelayed() throws Exception {
         sync(0, "", createRow("late", start, "no,,,"));
-        run(0, "reserve late-extra --extends late --duration 30m");
+        run(0, "reserve late:extra --extends late --duration 30m");
+        run(0, "extend extra late --duration 30m");
         long netMicros = getFeed("late").netMicros();
 
         sync(0, "", createRow("late", start.plus(30, MINUTES), "no,,,"));
