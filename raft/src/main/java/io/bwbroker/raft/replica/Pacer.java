@@ -13,7 +13,7 @@ final class Pacer {
 
     /** Below the first point, the pressure is only the time that idle processors take to wake up. */
     private static final List<Point> CURVE =
-            List.of(new Point(15, 0), new Point(22, 9), new Point(40, 13), new Point(60, 30), new Point(100, 40));
+            List.of(new Point(15, 0), new Point(20, 10), new Point(30, 11), new Point(50, 30), new Point(100, 40));
 
     private Pacer() {}
 

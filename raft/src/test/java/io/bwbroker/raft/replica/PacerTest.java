@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
     @ParameterizedTest
-    @CsvSource({"0, 0", "15, 0", "22, 9", "31, 11", "40, 13", "60, 30", "100, 40", "120, 40"})
+    @CsvSource({"0, 0", "15, 0", "17, 4", "20, 10", "29, 10", "40, 20", "50, 30", "100, 40", "120, 40"})
     void delayGrowsWithThePressure(int pressurePercent, int expectedDelayMs) {
         assertThat(Pacer.computeEntryDelayMs(pressurePercent, ReplicaOptions.DEFAULT))
                 .isEqualTo(expectedDelayMs);
