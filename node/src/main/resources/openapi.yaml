@@ -1122,7 +1122,7 @@ components:
     Retry:
       description: No outcome is known. Repeat the call, with the same request ID.
       headers:
-        Retry-After: {required: true, schema: {type: integer}, description: "Seconds to wait: 1, or up to 30 under overload."}
+        Retry-After: {required: true, schema: {type: integer}, description: "Seconds to wait: 1, or up to 10 under overload."}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Time: {type: string, format: date-time, description: "UTC, whole seconds."}
@@ -1175,7 +1175,7 @@ components:
         protectable:
           type: boolean
           description: |
-            Takes a route that leaves a diverse route with room for the same request, if such a pair exists. It does not
+            Takes a route that leaves a diverse route with capacity for the same request, if such a pair exists. It does not
             hold the second route.
         replaces:
           type: string
@@ -1632,7 +1632,7 @@ components:
         link: {type: string}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
-        affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "Absent in the list of outages."}
+        affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "In no particular order. Absent in the list of outages."}
     OutageList:
       type: object
       additionalProperties: false
