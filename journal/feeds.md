@@ -1,0 +1,73 @@
+# Feeds
+
+## The problem
+
+At `afa51d9` the origin knew only reservations with references to each other. `book`, `extend`, the console and the rerouter each worked out from
+those references what belonged together, and they disagreed. An extended primary was rerouted onto its extended backup, extra time went to the old
+studio, and `DELETE` succeeded while the reroute stayed booked. `382011c` gives the origin one record of the customer's intent and one planner.
+docs/feeds.md describes the result.
+
+## Decisions
+
+**A plain setup stores no feed.** Its feed is derived from the reservation. The row appears with the first change or outage, in the same log entry.
+
+**Lists and labels are written, not computed on reading.** Computing `extensions`, `backups` and labels from the feed would have cost one lookup for
+every row of a listing. The entry that changes a feed rewrites those of its booked reservations that differ instead.
+
+**A leg has an ID, not only a role.** A reservation may have several backups, and a backup may have its own. With two roles, a revision would have
+taken the second backup for a duplicate and released it.
+
+**Clip, then stretch.** Shifting each reservation by a delay moves a half hour from the extension into the first reservation. The refund tiers then
+keep it of the one, and it is bought again in the other. Clipping leaves kept time in a replacement of the reservation that paid for it.
+
+**`extend_s` buys a separate reservation, and `end` stretches.** Stretching saves the setup fees, but needs one path for the whole interval and
+can exceed a carrier's `max_duration_s`. The two forms keep what `extends` and `replaces` did.
+
+**A kept price is a ratio.** The first idea was the old price per Mbps-second. With time-of-day rates, a customer could then book a cheap night with
+a dear hour and clip to that hour at the average. The carrier now prices the whole old reservation at its present rates, and takes that rise off
+the kept part. What remains: a stretched reservation has one price, so undoing the stretch keeps the average of the old and the new rate.
+
+**The first reroute holds, and retries quote.** Quoting every time would store nothing, but the stored refusal is how a customer learns that
+price is the obstacle. One transient and one lasting refusal are stored for each outage.
+
+## What failed first
+
+| Fault | Found by | Fixed in |
+| --- | --- | --- |
+| The extra time of an impaired primary took the backup's route, so the backup had to move and lost its price. | An acceptance test that had passed before, because the route is drawn at random | `a740924` |
+| A backup of a backup shared links with the primary. The reroute that was to separate them avoided only the named leg, so it could take the same links, and was repeated. | Random simulation, seed 1891 | `48cdede` |
+| Two extensions of a backup that lay outside the feed's interval bought the same time. | Random simulation, seed 1132 | `227f7ed` |
+| A recovery returns confirmed reservations as committing. A replacement then did not release the old one, although its allocation was freed. | Random rollbacks, 11 seeds | `48cdede` |
+
+The property test in `FeedTest` found none of these. It passed 1,500 seeds at `382011c`; it has no backups of backups, and no restores.
+
+## Measurements
+
+All ran once, on JVMs, on one machine with 32 cores that other work kept at a load average of 50 to 110. They show orders of magnitude only.
+
+**Rerouting 5,000 feeds** (`scripts/bench-outage --domains 15 --rate 750 --preload 5000 outage outage`). The adaptive window of
+outage-load.md depended on the setups' target round trip, which no longer exists. The window is now 64 feeds, or 16 while a domain limits the origin's credit.
+Other sizes were not measured.
+
+| Commit | Load average | Last reroute, first and second outage | Last running feed | Kickoff p99 |
+| --- | --- | --- | --- | --- |
+| `afa51d9` | 90 | 5.1, 4.5 s | 4.1, 3.3 s | 211, 233 ms |
+| `9cf586d` | 94 | 11.2, 5.6 s | 11.1, 5.6 s | 850, 293 ms |
+| `c103639` | 52 | 4.1, 2.8 s | 2.8, 2.1 s | 155, 122 ms |
+
+At `9cf586d` the running feeds finished last. A pass had already gone by their position when their notices arrived, and it went through all scheduled
+feeds first. `c103639` has such a pass skip the scheduled feeds. How much of its total gain is the lower load is unknown.
+
+**200,000 feeds with 4 KiB of labels each, and no other route** (`scripts/bench-feeds`, heaps of 512 MiB). No node stopped, and the only election was the
+one after the kill. Each cell has the step's duration and a second customer's p99.
+
+| Commit | Booking | Until all are `impaired` | 30 s after the leader's kill | Until all are `restored` |
+| --- | --- | --- | --- | --- |
+| `48cdede` | 310 s, 323 ms | 195 s, 7,344 ms | 239 ms | 156 s, 445 ms |
+| `c103639` | 275 s, 293 ms | 94 s, 792 ms | 259 ms | 79 s, 382 ms |
+
+In the first run every notice wrote the labels twice, in the reservation and in the feed, and one follower fell so far behind that it imported the
+store. `9cf586d` stores them once. The load also differed between the runs. A notice still rewrites the whole reservation.
+
+**The busiest border of the preset `medium`**, with 600 feeds. Of the 269 that crossed it, 170 stayed impaired under the default limit. After revisions
+to `reroute_percent: 50`, none was left within 3.2 s.
