@@ -112,8 +112,8 @@ public interface BrokerService {
     <T> void read(Function<DomainView, T> query, Consumer<Reply<T>> callback);
 
     /**
-     * As {@link #read}, for a listing of reservations: also waits until the store shows no reservation of {@code
-     * customer} as pending that an earlier leader may have confirmed. Replies with the domain's time in milliseconds.
+     * As {@link #read}, for a listing of reservations: also waits briefly for the commits of {@code customer} that an earlier
+     * leader may have confirmed. Replies with the domain's time in milliseconds.
      */
     void awaitReservationListing(String customer, Consumer<Reply<Long>> callback);
 

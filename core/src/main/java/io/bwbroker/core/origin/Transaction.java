@@ -73,7 +73,13 @@ final class Transaction {
                     onInheritedRefusal(this, answer.getRefusal());
                 }
             } else if (answer.getType() == Signal.Type.COMMITTED) {
-                Objects.requireNonNull(signal).complete();
+                markCommitted();
+            }
+        }
+
+        private void markCommitted() {
+            if (signal != null) {
+                signal.complete();
                 closeSignal();
                 if (++committedCount == members.size()) {
                     confirm();
@@ -394,6 +400,12 @@ final class Transaction {
     void writeOff(Member cause, Disruption writeOff) {
         if (!isDecided()) {
             writeOffUndecided(cause);
+            return;
+        }
+        if (coordinator.getState().findOpenReservation(cause.key) == null) {
+            // A recovery has returned it, so its client has almost certainly seen 201. The repeated notice terminates
+            // it.
+            cause.markCommitted();
             return;
         }
         long nowS = coordinator.getEnvironment().getDomainTimeMs() / 1000;

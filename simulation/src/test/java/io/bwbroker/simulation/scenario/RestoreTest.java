@@ -17,6 +17,7 @@ import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
+import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -192,6 +193,25 @@ class RestoreTest {
         scenario.startAndResume("d3");
 
         scenario.finish();
+    }
+
+    @Test
+    void writeOffTerminatesRecoveredReservationThatAwaitsItsAcknowledgement() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.reserve("feed", 8_000);
+        scenario.dropSignals("d1", "d0", Signal.Type.COMMITTED);
+        scenario.restore("d0", backup);
+        scenario.startAndResume("d0");
+        scenario.stop("d1");
+        scenario.runForMs(1_000);
+
+        scenario.await(scenario.checker.<WriteOffResult>callLeader(
+                "d0", (node, callback) -> node.getBroker().writeOff("operator", "d1", "insolvent", callback)));
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.reserve("feed", 8_000).getValue())
+                .returns(Phase.RELEASED, Reservation::getPhase)
+                .returns(false, Reservation::getNeverConfirmed);
     }
 
     /** The backup has the hold of a replacement, whose commit would credit the old reservation less than its termination did. */
