@@ -132,8 +132,7 @@ record ReleaseHandler(
     /** Sends {@code ABORTED} unless a downstream domain must still answer. */
     void answerIfAborted(LocalAttempt local, Disruption writeOff) {
         Segment segment = log.findSegment(local);
-        boolean committed = segment != null && segment.hasHold();
-        if (committed ? !segment.getCreditPending() : local.isLast()) {
+        if ((segment != null && segment.hasHold()) ? !segment.getCreditPending() : local.isLast()) {
             log.getOpenEntry()
                     .runWhenDurable(() -> sender.sendUpstream(
                             local,

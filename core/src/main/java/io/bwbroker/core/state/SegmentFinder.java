@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds, for a leader, the segments that have no row because they have not changed since their commit. */
 final class SegmentFinder {
-    private final KeyValueStore store;
     private final Ledger ledger;
     private final Map<AttemptKey, LedgerChange.Committed> pendingCommits = new HashMap<>();
 
@@ -27,7 +26,6 @@ final class SegmentFinder {
     private @Nullable Segment result;
 
     SegmentFinder(KeyValueStore store, Ledger ledger) {
-        this.store = store;
         this.ledger = ledger;
         residentReads = (key, read) -> {
             if (store.isResident(key)) {

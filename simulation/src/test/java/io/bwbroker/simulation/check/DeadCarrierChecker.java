@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Link;
@@ -22,6 +23,7 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
 
     /** Requires that everything finishes that does not cross the dead domain, and that its write-off ends the rest. */
     public void checkProgressAndWriteOff() {
+        listLiveDomains().forEach(this::resumeIfIsolated);
         checkProgress(true);
         checked.model().markWrittenOff(deadId);
         Federation federation = checked.federation();
@@ -40,6 +42,21 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         }
         checkProgress(false);
         listLiveDomains().forEach(this::checkWrittenOff);
+    }
+
+    /** After a restart, only its operator can vouch for a domain that has no other neighbour. */
+    private void resumeIfIsolated(DomainModel domain) {
+        Federation federation = checked.federation();
+        if (federation.getSpec().listLinks().stream()
+                .map(link -> List.of(link.getA(), link.getB()))
+                .allMatch(ends -> !ends.contains(domain.getId()) || ends.contains(deadId))) {
+            federation.getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+            checked.client()
+                    .<RecoveryReport>callBroker(
+                            federation.getDomain(domain.getId()).getLeader(),
+                            "resume",
+                            (broker, callback) -> broker.resumeAdmission("operator", false, callback));
+        }
     }
 
     /** Only what was unfinished at the start counts, because an impaired feed may start another reroute at any time. */
