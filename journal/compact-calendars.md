@@ -49,3 +49,10 @@ So two changes were tried in a loop on one link with C2: 200,000 reservations, t
 | That, and a buffer of 256 | 261, 375, 250 | 3,039, 2,113, 2,491 |
 
 128 was chosen, because a query must first empty the buffer, and 256 was no clear gain for a kickoff.
+
+## A buffer of 1,024
+
+Once the rest of a setup had become cheaper (flat-records.md), emptying the buffer was the largest cost of a saturated transit follower.
+In `perf` profiles of `scripts/bench-transit`, one run each, it had 21% of a follower's state thread and 9% of the leader's with 128 additions,
+and 9% and 3% with 1,024. The followers needed 6.4 and 6.5 µs per setup instead of 7.2 and 7.9. The leader's total was the same within the noise
+of a busy machine. A buffer now takes up to 36 KB, so pruning frees it.

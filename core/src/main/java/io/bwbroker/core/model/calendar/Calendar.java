@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
- * Load as a step function of time. Intervals are half-open. Additions wait in a short buffer until a query needs them, so that
+ * Load as a step function of time. Intervals are half-open. Additions wait in a buffer until a query needs them, so that
  * a node with cold caches walks the tree once for many of them. See journal/compact-calendars.md.
  */
 public final class Calendar {
-    private static final int MAX_BUFFERED_COUNT = 128;
+    private static final int MAX_BUFFERED_COUNT = 1024;
     private static final int VALUES_PER_ADDITION = 3;
 
     private ChangeTree tree = new ChangeTree(true);
@@ -53,8 +53,10 @@ public final class Calendar {
         return tree.findNearestTimeS(timeS, step);
     }
 
-    /** Forgets the shape of the load before {@code newHorizonS}. */
+    /** Forgets the shape of the load before {@code newHorizonS}, and frees the buffer. */
     public void prune(long newHorizonS) {
+        applyBuffer();
+        buffer = new long[0];
         horizonS = Math.max(horizonS, newHorizonS);
         for (ChangeTree first = tree.findFirstLeaf();
                 !first.isEmpty() && first.getFirstTimeS() <= horizonS;
