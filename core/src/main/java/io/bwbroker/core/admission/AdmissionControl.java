@@ -2,8 +2,8 @@ package io.bwbroker.core.admission;
 
 import com.google.common.math.LongMath;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.calendar.FreeCapacity;
 import io.bwbroker.core.model.calendar.LinkCalendar;
-import io.bwbroker.core.model.calendar.LinkRoom;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.names.Identifiers;
@@ -166,9 +166,9 @@ public final class AdmissionControl {
         boolean contended = false;
         for (int i = 0; i < load.links().size(); i++) {
             String linkId = load.links().get(i);
-            if (!calendars.apply(linkId).hasRoom(startS, endS, load.mbps())) {
+            if (!calendars.apply(linkId).hasFreeCapacity(startS, endS, load.mbps())) {
                 contended = true;
-                if (getRoom(linkId, replaced).getUncommittedMbps(startS, endS) < load.mbps()) {
+                if (getFreeCapacity(linkId, replaced).getUncommittedMbps(startS, endS) < load.mbps()) {
                     return new Verdict.Refused(
                             refuseForCapacity(local, local.createAllocation().build(), linkId, replaced));
                 }
@@ -217,22 +217,22 @@ public final class AdmissionControl {
     private Refusal refuseForCapacity(
             LocalAttempt local, Allocation allocation, String linkId, List<Allocation> replaced) {
         // The detail crosses domains, so it does not reveal the capacity or the load.
-        String cause = getRoom(linkId, replaced).isLimitedByWindow(allocation)
+        String cause = getFreeCapacity(linkId, replaced).isLimitedByWindow(allocation)
                 ? "an outage or maintenance leaves"
                 : "committed reservations leave";
         String detail = cause + " less than " + allocation.getMbps() + " Mbps on " + linkId;
         Refusal.Builder refusal =
                 local.createRefusal(Refusal.Reason.CAPACITY, detail).setLink(linkId);
         return local.context().getWantsAlternatives()
-                ? refusal.setAlternatives(
-                                getRoom(linkId, replaced).findAlternatives(allocation, local.getArrivalMs() / 1000))
+                ? refusal.setAlternatives(getFreeCapacity(linkId, replaced)
+                                .findAlternatives(allocation, local.getArrivalMs() / 1000))
                         .build()
                 : refusal.addAllOtherFullLinks(listOtherFullLinks(local, linkId, replaced))
                         .build();
     }
 
-    private LinkRoom getRoom(String linkId, List<Allocation> replaced) {
-        return new LinkRoom(calendars.apply(linkId), linkId, replaced);
+    private FreeCapacity getFreeCapacity(String linkId, List<Allocation> replaced) {
+        return new FreeCapacity(calendars.apply(linkId), linkId, replaced);
     }
 
     /** Saves the origin a round for each of them. */
@@ -240,7 +240,7 @@ public final class AdmissionControl {
 
         return topology.listOwnedLinks(local.getDomain()).stream()
                 .filter(linkId -> !linkId.equals(refusedLinkId)
-                        && getRoom(linkId, replaced).getUncommittedMbps(local.getStartS(), local.getEndS())
+                        && getFreeCapacity(linkId, replaced).getUncommittedMbps(local.getStartS(), local.getEndS())
                                 < local.getMbps())
                 .limit(RefusalScopes.MAX_OTHER_FULL_LINKS)
                 .toList();

@@ -15,12 +15,12 @@ public sealed interface Verdict {
     record Refused(Refusal refusal) implements Verdict {}
 
     /**
-     * Committed reservations leave room.
+     * Committed reservations leave enough free capacity.
      *
      * @param ownOffer a list of this domain's offer
      * @param contended whether holds are in the way
      * @param replacement present if the attempt replaces an allocation of this domain
-     * @param overlaps the load that a hold would borrow, without {@code hold_seq}
+     * @param overlaps the load that a hold would share with replaced allocations, without {@code hold_seq}
      */
     record Admissible(
             Load load,

@@ -3,13 +3,13 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
-import io.bwbroker.core.model.calendar.LoadBorrower;
+import io.bwbroker.core.model.calendar.SharedLoads;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
-import io.bwbroker.proto.Lender;
+import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Siblings;
@@ -59,16 +59,17 @@ final class GroupLenders {
     /** Returns {@code local} with as many lenders as it needs and its context has room for. */
     LocalAttempt addLenders(LocalAttempt local) {
         Allocation load = createLoad(local.attempt());
-        LoadBorrower borrower = new LoadBorrower(load);
+        SharedLoads sharedLoads = new SharedLoads(load);
         Replaced own = replacedByAttempt.get(local.context().getReplacedAttempt());
         if (own != null) {
-            borrower.borrowLoads(own.load, own.lentLoads);
+            sharedLoads.shareLoads(own.load, own.lentLoads);
         }
         List<Replaced> needed = new ArrayList<>();
         List<Replaced> spare = new ArrayList<>();
         streamLenders(local.attempt().getRequestId(), load.getStartS(), load.getEndS())
                 .filter(replaced -> !Collections.disjoint(replaced.load.getLinksList(), load.getLinksList()))
-                .forEach(replaced -> (borrower.borrowLoads(replaced.load, replaced.lentLoads)
+                .forEach(replaced -> (sharedLoads
+                                        .shareLoads(replaced.load, replaced.lentLoads)
                                         .isEmpty()
                                 ? spare
                                 : needed)
@@ -77,25 +78,26 @@ final class GroupLenders {
         int byteCount = local.context().getSerializedSize() + LENGTH_PREFIX_BYTES;
         for (Replaced replaced : Stream.concat(needed.stream(), spare.stream().limit(MAX_SPARE_COUNT))
                 .toList()) {
-            Lender lender = ReplacementProofs.createLender(replaced.segment, local.key());
-            byteCount += CodedOutputStream.computeMessageSize(Siblings.LENDERS_FIELD_NUMBER, lender);
+            ReplacedAllocation lender = ReplacementProofs.createReplacedAllocation(replaced.segment, local.key());
+            byteCount += CodedOutputStream.computeMessageSize(Siblings.REPLACED_ALLOCATIONS_FIELD_NUMBER, lender);
             if (byteCount > SignalValidator.MAX_CONTEXT_BYTES) {
                 break;
             }
-            context.getSiblingsBuilder().addLenders(lender);
+            context.getSiblingsBuilder().addReplacedAllocations(lender);
         }
         return local.withContext(context.build());
     }
 
     /** Records what {@code local}, for which every domain has voted, has borrowed. */
     void recordHold(LocalAttempt local) {
-        LoadBorrower borrower = new LoadBorrower(createLoad(local.attempt()));
+        SharedLoads sharedLoads = new SharedLoads(createLoad(local.attempt()));
         Stream.concat(
                         Stream.of(local.context().getReplacedAttempt()),
-                        local.context().getSiblings().getLendersList().stream().map(Lender::getAttempt))
+                        local.context().getSiblings().getReplacedAllocationsList().stream()
+                                .map(ReplacedAllocation::getAttempt))
                 .flatMap(attempt -> Stream.ofNullable(replacedByAttempt.get(attempt)))
-                .forEach(
-                        replaced -> replaced.lentLoads.addAll(borrower.borrowLoads(replaced.load, replaced.lentLoads)));
+                .forEach(replaced ->
+                        replaced.lentLoads.addAll(sharedLoads.shareLoads(replaced.load, replaced.lentLoads)));
     }
 
     boolean isEmpty() {

@@ -6,7 +6,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.model.calendar.LoadBorrower;
+import io.bwbroker.core.model.calendar.SharedLoads;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Billing;
@@ -49,7 +49,7 @@ record Admitter(
                 state.getConfig().getMessage().getTerms().getAdmission());
     }
 
-    /** Returns whether the log has no room for a hold of {@code local}. The heaviest senders are shed first. */
+    /** Returns whether the log's backlog is too large for a hold of {@code local}. The heaviest senders are shed first. */
     boolean isOverloaded(LocalAttempt local) {
         return log.isBacklogHalfFull()
                 && (log.isBacklogFull() || state.getHolds().exceedsEqualShare(local.getUpstreamDomain()));
@@ -70,21 +70,21 @@ record Admitter(
         }
         Segment replaced =
                 local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log::findSegment, signer) : null;
-        List<Hold> lenders = local.hasContext() ? listLenders(local, replaced) : List.of();
+        List<Hold> replacedHolds = local.hasContext() ? listReplacedHolds(local, replaced) : List.of();
         Verdict verdict = state.getConfig()
                 .getAdmission()
                 .evaluateAttempt(
                         local,
                         state.getHorizonS(),
-                        lenders.isEmpty() ? List.of() : Lists.transform(lenders, Hold::getAllocation));
+                        replacedHolds.isEmpty() ? List.of() : Lists.transform(replacedHolds, Hold::getAllocation));
         if (!(verdict instanceof Verdict.Admissible admissible)) {
             return verdict;
         }
         if (replaced != null) {
             admissible = addReplacement(local, admissible, replaced.getHold());
         }
-        if (!lenders.isEmpty()) {
-            admissible = addOverlaps(admissible, lenders);
+        if (!replacedHolds.isEmpty()) {
+            admissible = addOverlaps(admissible, replacedHolds);
         }
         refusal = checkLiveCounts(local, admissible.load());
         if (refusal == null && local.context().hasSiblings()) {
@@ -112,7 +112,7 @@ record Admitter(
                 .build();
         Signal.Builder signal = SignalSender.createSignal(type, local);
         allocation.getLinksList().stream()
-                .filter(linkId -> !state.getLinks().hasRoomOnLink(linkId, allocation, List.of()))
+                .filter(linkId -> !state.getLinks().hasFreeCapacityOnLink(linkId, allocation, List.of()))
                 .findFirst()
                 .ifPresent(linkId -> signal.setRefusal(
                         local.createRefusal(Refusal.Reason.TIMEOUT, "").setLink(linkId)));
@@ -128,7 +128,7 @@ record Admitter(
                         .streamStalled()
                         .anyMatch(other -> ContentionQueue.overlaps(allocation, other.hold.toAllocation()))
                 && !state.getLinks()
-                        .hasRoom(
+                        .hasFreeCapacity(
                                 allocation,
                                 participations
                                         .streamRecent()
@@ -164,32 +164,33 @@ record Admitter(
     }
 
     /** Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. */
-    private List<Hold> listLenders(LocalAttempt local, @Nullable Segment replaced) {
+    private List<Hold> listReplacedHolds(LocalAttempt local, @Nullable Segment replaced) {
         return Stream.concat(
                         Stream.ofNullable(replaced),
-                        local.context().getSiblings().getLendersList().stream()
-                                .flatMap(lender -> Stream.ofNullable(
-                                        ReplacementProofs.findLenderSegment(local, lender, log::findSegment, signer))))
+                        local.context().getSiblings().getReplacedAllocationsList().stream()
+                                .flatMap(replacedAllocation ->
+                                        Stream.ofNullable(ReplacementProofs.findSegmentReplacedBySibling(
+                                                local, replacedAllocation, log::findSegment, signer))))
                 .filter(segment -> !segment.getAllocationFreed())
                 .map(Segment::getHold)
                 .distinct()
                 .toList();
     }
 
-    private Verdict.Admissible addOverlaps(Verdict.Admissible verdict, List<Hold> lenders) {
-        LoadBorrower borrower = new LoadBorrower(verdict.allocation());
+    private Verdict.Admissible addOverlaps(Verdict.Admissible verdict, List<Hold> replacedHolds) {
+        SharedLoads sharedLoads = new SharedLoads(verdict.allocation());
         List<Overlap> overlaps = new ArrayList<>();
-        for (Hold lender : lenders) {
-            long seq = lender.getDecision().getSeq();
-            // A sibling may have borrowed some of it, or an earlier attempt whose ABORT has not arrived.
-            List<Allocation> loads = borrower.borrowLoads(
-                    lender.getAllocation(), state.getOverlaps().listLentLoads(seq));
+        for (Hold replacedAllocation : replacedHolds) {
+            long seq = replacedAllocation.getDecision().getSeq();
+            // A sibling may share some of it, or an earlier attempt whose ABORT has not arrived.
+            List<Allocation> loads = sharedLoads.shareLoads(
+                    replacedAllocation.getAllocation(), state.getOverlaps().listSharedLoads(seq));
             // The overlap with the replaced allocation also tells its RELEASE which credit is due.
             if (!loads.isEmpty()
                     || (verdict.replacement() != null && verdict.replacement().getReplacedSeq() == seq)) {
                 overlaps.add(Overlap.newBuilder()
                         .setAllocationSeq(seq)
-                        .setAttempt(lender.getAttempt())
+                        .setAttempt(replacedAllocation.getAttempt())
                         .addAllLoads(loads)
                         .build());
             }
@@ -197,7 +198,7 @@ record Admitter(
         return new Verdict.Admissible(
                 verdict.load(),
                 verdict.ownOffer(),
-                !state.getLinks().hasRoom(verdict.allocation(), borrower.getBorrowedLoads()),
+                !state.getLinks().hasFreeCapacity(verdict.allocation(), sharedLoads.getLoads()),
                 verdict.replacement(),
                 overlaps);
     }

@@ -53,7 +53,7 @@ final class ContentionQueue {
                 .toList();
     }
 
-    /** Returns the youngest revocable holds whose removal makes room for {@code allocation}, or none if too few do. */
+    /** Returns the youngest revocable holds whose removal frees enough capacity for {@code allocation}, or none if too few do. */
     static List<Participation> selectVictims(
             LocalAttempt local, Allocation allocation, Collection<Participation> participations, LinkTable links) {
         List<Participation> candidates = participations.stream()
@@ -64,14 +64,14 @@ final class ContentionQueue {
                 .toList();
         List<Allocation> allocations =
                 candidates.stream().map(other -> other.hold.toAllocation()).toList();
-        if (candidates.isEmpty() || !links.hasRoom(allocation, allocations)) {
+        if (candidates.isEmpty() || !links.hasFreeCapacity(allocation, allocations)) {
             return List.of();
         }
         int insufficientCount = 0;
         int victimCount = candidates.size();
         while (victimCount - insufficientCount > 1) {
             int count = (insufficientCount + victimCount) / 2;
-            if (links.hasRoom(allocation, allocations.subList(0, count))) {
+            if (links.hasFreeCapacity(allocation, allocations.subList(0, count))) {
                 victimCount = count;
             } else {
                 insufficientCount = count;

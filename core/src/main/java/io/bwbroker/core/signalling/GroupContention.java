@@ -23,7 +23,7 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
     Refusal findRefusal() {
         List<Allocation> ignored = listForeignHolds(_ -> true);
         return verdict.allocation().getLinksList().stream()
-                .filter(linkId -> !state.getLinks().hasRoomOnLink(linkId, verdict.allocation(), ignored))
+                .filter(linkId -> !state.getLinks().hasFreeCapacityOnLink(linkId, verdict.allocation(), ignored))
                 .findFirst()
                 .map(linkId -> local.createRefusal(
                                 Refusal.Reason.CAPACITY,
@@ -38,13 +38,13 @@ record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible
     /** Returns whether only younger requests and the group's own aborted holds are in the way. A group that waits for no others is in no cycle of waiting. */
     boolean mayWait() {
         return state.getLinks()
-                .hasRoom(
+                .hasFreeCapacity(
                         verdict.allocation(),
                         listForeignHolds(other -> ContentionQueue.ARRIVAL_ORDER.compare(local.attempt(), other) <= 0));
     }
 
     boolean fitsBesideAllHolds() {
-        return state.getLinks().hasRoom(verdict.allocation(), listOwnCorrections());
+        return state.getLinks().hasFreeCapacity(verdict.allocation(), listOwnCorrections());
     }
 
     /** Returns the load that the attempt would share with replaced allocations and, negated, the load that its siblings plan. */

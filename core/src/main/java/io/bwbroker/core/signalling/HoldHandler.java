@@ -190,10 +190,10 @@ final class HoldHandler {
             refusals.refuseAttempt(local, ((Verdict.Refused) verdict).refusal(), Signal.Type.REFUSED);
         } else if (sender.reportIfUnreachable(local)) {
             return true;
-        } else if (!admitter.getQuota(local).hasRoom()) {
+        } else if (!admitter.getQuota(local).isWithinQuota()) {
             sender.sendUpstream(local, admitter.getQuota(local).createOverloadedSignal());
         } else if (admissible.contended()) {
-            // A victim may have shared its load with another allocation, so the room is checked again.
+            // A victim may have shared its load with another allocation, so the free capacity is checked again.
             return revokeYoungerHolds(local, admissible.allocation()) && tryToDecide(local);
         } else {
             placeHold(local, admissible);

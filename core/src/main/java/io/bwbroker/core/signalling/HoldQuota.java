@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The quota of the neighbour that has sent {@code local}. Groups compete for it by the rules of {@link GroupContention}. */
 record HoldQuota(DomainState state, ParticipationTable participations, LocalAttempt local) {
-    boolean hasRoom() {
+    boolean isWithinQuota() {
         HoldTable.Usage usage = state.getHolds().getUsage(local.getUpstreamDomain());
-        return local.isOrigin() || hasRoomBeside(usage.getHoldCount(), usage.getHeldMbps());
+        return local.isOrigin() || fitsBeside(usage.getHoldCount(), usage.getHeldMbps());
     }
 
-    /** Returns the refusal if the siblings of a group's member alone leave no room, or null. */
+    /** Returns the refusal if the siblings of a group's member alone exhaust the quota, or null. */
     @Nullable
     Refusal findGroupRefusal() {
-        return hasRoom() || hasRoomBesideSiblingsAnd(_ -> false)
+        return isWithinQuota() || fitsBesideSiblingsAnd(_ -> false)
                 ? null
                 : AdmissionControl.refuseByRule(
                                 local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this group")
@@ -34,12 +34,12 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
         return SignalSender.createSignal(Signal.Type.OVERLOADED, local)
                 .setTransient(participations.streamStalled().noneMatch(this::usesQuota))
                 .setMayWait(local.context().hasSiblings()
-                        && hasRoomBesideSiblingsAnd(
+                        && fitsBesideSiblingsAnd(
                                 other -> ContentionQueue.ARRIVAL_ORDER.compare(other, local.attempt()) < 0))
                 .build();
     }
 
-    private boolean hasRoomBesideSiblingsAnd(Predicate<Attempt> filter) {
+    private boolean fitsBesideSiblingsAnd(Predicate<Attempt> filter) {
         Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
         String origin = local.attempt().getDomains(0);
         LongSummaryStatistics heldMbps = participations.listAll().stream()
@@ -49,7 +49,7 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
                         || (other.getDomains(0).equals(origin) && siblings.contains(other.getSequence())))
                 .mapToLong(Attempt::getMbps)
                 .summaryStatistics();
-        return hasRoomBeside((int) heldMbps.getCount(), heldMbps.getSum());
+        return fitsBeside((int) heldMbps.getCount(), heldMbps.getSum());
     }
 
     private boolean usesQuota(Participation participation) {
@@ -57,7 +57,7 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
                 && participation.local.getUpstreamDomain().equals(local.getUpstreamDomain());
     }
 
-    private boolean hasRoomBeside(int holdCount, long heldMbps) {
+    private boolean fitsBeside(int holdCount, long heldMbps) {
         return state.getConfig().getAdmission().isWithinQuota(holdCount + 1, heldMbps + local.getMbps());
     }
 }

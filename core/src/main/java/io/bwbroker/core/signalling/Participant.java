@@ -176,7 +176,7 @@ public final class Participant implements NeighbourListener {
         holds.writeOff(Objects.requireNonNull(participations.find(local.getAttemptKey())));
     }
 
-    /** Frees the allocations that {@code hold} replaces or has borrowed from, for a commit that is recovered. */
+    /** Frees the allocations that {@code hold} replaces or shares load with, for a commit that is recovered. */
     public void freeReplacedAllocations(Hold hold) {
         releases.freeReplacedAllocations(hold);
     }

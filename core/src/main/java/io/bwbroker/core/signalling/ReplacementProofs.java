@@ -4,7 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.proto.AttemptContext;
-import io.bwbroker.proto.Lender;
+import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplacementProofs {
     private static final long REPLACEMENT_KEY_MASK = 0;
-    /** A proof that permits borrowing does not permit a replacement, which changes the credit. */
-    private static final long LENDER_KEY_MASK = -1;
+    /** A proof that permits shared load does not permit a replacement, which changes the credit. */
+    private static final long SHARED_LOAD_KEY_MASK = -1;
 
     private ReplacementProofs() {}
 
@@ -30,10 +30,10 @@ public final class ReplacementProofs {
     }
 
     /** {@code replaced} is the origin's segment of a reservation that a sibling of {@code attempt} replaces. */
-    public static Lender createLender(Segment replaced, ByteString attempt) {
-        return Lender.newBuilder()
+    public static ReplacedAllocation createReplacedAllocation(Segment replaced, ByteString attempt) {
+        return ReplacedAllocation.newBuilder()
                 .setAttempt(replaced.getHold().getAttempt())
-                .addAllProofs(listProofs(replaced, attempt, LENDER_KEY_MASK))
+                .addAllProofs(listProofs(replaced, attempt, SHARED_LOAD_KEY_MASK))
                 .build();
     }
 
@@ -50,14 +50,14 @@ public final class ReplacementProofs {
                 signer);
     }
 
-    /** Returns the unreleased segment of {@code lender} if {@code local} has proved that it may borrow from it, or null. */
-    static @Nullable Segment findLenderSegment(
+    /** Returns the unreleased segment of {@code replaced} if {@code local} has proved that it may share its load, or null. */
+    static @Nullable Segment findSegmentReplacedBySibling(
             LocalAttempt local,
-            Lender lender,
+            ReplacedAllocation replaced,
             Function<ByteString, @Nullable Segment> findSegment,
             OfferSigner signer) {
         return findProvedSegment(
-                local, lender.getAttempt(), lender.getProofsList(), LENDER_KEY_MASK, findSegment, signer);
+                local, replaced.getAttempt(), replaced.getProofsList(), SHARED_LOAD_KEY_MASK, findSegment, signer);
     }
 
     private static @Nullable Segment findProvedSegment(

@@ -2,8 +2,8 @@ package io.bwbroker.core.state;
 
 import com.google.common.collect.Streams;
 import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.model.calendar.FreeCapacity;
 import io.bwbroker.core.model.calendar.LinkCalendar;
-import io.bwbroker.core.model.calendar.LinkRoom;
 import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.proto.Allocation;
@@ -84,17 +84,18 @@ public final class LinkTable {
     }
 
     /** Returns whether {@code allocation} fits beside the committed load and the holds, less {@code ignored}. */
-    public boolean hasRoom(Allocation allocation, List<Allocation> ignored) {
-        return allocation.getLinksList().stream().allMatch(linkId -> hasRoomOnLink(linkId, allocation, ignored));
+    public boolean hasFreeCapacity(Allocation allocation, List<Allocation> ignored) {
+        return allocation.getLinksList().stream()
+                .allMatch(linkId -> hasFreeCapacityOnLink(linkId, allocation, ignored));
     }
 
     /** Enforces the first promise: committed plus held load never exceeds a capacity. */
-    void checkRoom(LoggedHold hold) {
+    void checkFreeCapacity(LoggedHold hold) {
         Load load = hold.getLoad();
         for (int i = 0; i < load.links().size(); i++) {
             String linkId = load.links().get(i);
             LinkCalendar calendar = getCalendar(linkId);
-            if (!calendar.hasRoom(load.startS(), load.endS(), load.mbps())) {
+            if (!calendar.hasFreeCapacity(load.startS(), load.endS(), load.mbps())) {
                 throw new IllegalStateException(
                         "mbps=" + load.mbps() + " of " + hold.getAttempt().getReservationId() + " exceeds freeMbps="
                                 + calendar.getFreeMbps(load.startS(), load.endS()) + " on linkId=" + linkId);
@@ -126,8 +127,8 @@ public final class LinkTable {
         allCalendars.values().forEach(calendar -> calendar.prune(horizonS));
     }
 
-    public boolean hasRoomOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
-        return new LinkRoom(getCalendar(linkId), linkId, ignored)
+    public boolean hasFreeCapacityOnLink(String linkId, Allocation allocation, List<Allocation> ignored) {
+        return new FreeCapacity(getCalendar(linkId), linkId, ignored)
                         .getFreeMbps(allocation.getStartS(), allocation.getEndS())
                 >= allocation.getMbps();
     }

@@ -79,7 +79,7 @@ final class LoadTable {
         if (logged.getExtension().getOverlapsCount() > 0) {
             overlaps.onHoldPlaced(logged.toHold(), transaction);
         }
-        links.checkRoom(logged);
+        links.checkFreeCapacity(logged);
         applyTransition(logged.getLoad(), logged, Transition.ADD, transaction);
     }
 

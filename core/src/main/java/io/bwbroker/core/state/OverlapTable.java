@@ -25,8 +25,8 @@ public final class OverlapTable {
         this.links = links;
     }
 
-    /** Returns what holds have borrowed from the allocation. */
-    public List<Allocation> listLentLoads(long allocationSeq) {
+    /** Returns the load that holds share with the allocation. */
+    public List<Allocation> listSharedLoads(long allocationSeq) {
         return listByAllocation(allocationSeq).stream()
                 .flatMap(overlap -> overlap.getLoadsList().stream())
                 .toList();

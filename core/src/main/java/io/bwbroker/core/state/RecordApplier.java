@@ -149,7 +149,7 @@ record RecordApplier(
         events.addReservationEvent(openReservations.complete(reservationKey, transaction), false, header, transaction);
     }
 
-    /** The leader has checked the room from its own time on. A reservation that is released in the same record needs none. */
+    /** The leader has checked the free capacity from its own time on. A reservation that is released in the same record needs none. */
     private void applyAdoption(AdoptionRecord adoption, Transaction transaction) {
         header.setRecoveredCount(header.getRecoveredCount() + 1);
         if (adoption.hasHold()) {

@@ -31,7 +31,7 @@ class LinkTableTest {
             Allocation request = createAllocation(random);
             int ignoredCount = random.nextInt(holds.size());
             List<Allocation> remaining = holds.subList(ignoredCount, holds.size());
-            assertThat(links.hasRoom(request, holds.subList(0, ignoredCount)))
+            assertThat(links.hasFreeCapacity(request, holds.subList(0, ignoredCount)))
                     .isEqualTo(request.getLinksList().stream()
                             .allMatch(linkId ->
                                     computeFreeMbps(config, linkId, remaining, request) >= request.getMbps()));

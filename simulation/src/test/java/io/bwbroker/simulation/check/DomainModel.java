@@ -373,7 +373,7 @@ public final class DomainModel {
             verify(
                     findReplaced(lenderKey) != null
                             && (hold.getContext().getReplacedAttempt().equals(lenderKey)
-                                    || hold.getContext().getSiblings().getLendersList().stream()
+                                    || hold.getContext().getSiblings().getReplacedAllocationsList().stream()
                                             .anyMatch(lender ->
                                                     lender.getAttempt().equals(lenderKey))),
                     "%s has no right to the overlaps of %s",

@@ -6,10 +6,10 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
-import io.bwbroker.proto.Lender;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
@@ -187,7 +187,7 @@ class GroupChangeTest {
                 DishonestNeighbour.createSignal(Signal.Type.HOLD, DishonestNeighbour.createAttempt(1)).toBuilder()
                         .setContext(AttemptContext.newBuilder()
                                 .setSiblings(Siblings.newBuilder()
-                                        .addLenders(Lender.newBuilder()
+                                        .addReplacedAllocations(ReplacedAllocation.newBuilder()
                                                 .setAttempt(old.getAttempt())
                                                 .addAllProofs(List.of(0L, 0L, 0L)))))
                         .build());

@@ -64,7 +64,7 @@ public final class LinkCalendar {
     }
 
     /** Returns whether {@link #getFreeMbps(long, long)} is at least {@code mbps}. It reads no calendar on a link that is far from full. */
-    public boolean hasRoom(long startS, long endS, long mbps) {
+    public boolean hasFreeCapacity(long startS, long endS, long mbps) {
         return (maintenanceWindows.isEmpty() && total.getPeakBound() + mbps <= capacityMbps)
                 || getFreeMbps(startS, endS) >= mbps;
     }

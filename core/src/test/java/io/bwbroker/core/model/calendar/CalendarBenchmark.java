@@ -18,7 +18,7 @@ public final class CalendarBenchmark {
             long startS = random.nextInt(63_000_000);
             long endS = startS + random.nextInt(7_200, 14_400);
             for (LinkCalendar link : links) {
-                if (link.hasRoom(startS, endS, 1)) {
+                if (link.hasFreeCapacity(startS, endS, 1)) {
                     link.getTotal().add(startS, endS, 1);
                     link.getCommitted().add(startS, endS, 1);
                 }

@@ -7,44 +7,44 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * Covers the load of one hold with that of replaced allocations. On every link and at every instant, the hold borrows at most
- * its own load, and an allocation lends at most its own. Neither an abort nor a release can therefore raise a link's total load.
+ * Covers the load of one hold with that of replaced allocations. On every link and at every instant, the hold shares at most
+ * its own load, and so does an allocation. Neither an abort nor a release can therefore raise a link's total load.
  */
-public final class LoadBorrower {
-    /** Bounds the size of a hold record, and the work for one lender. To borrow less is always safe. */
+public final class SharedLoads {
+    /** Bounds the size of a hold record, and the work for one replaced allocation. To share less is always safe. */
     private static final int MAX_LOAD_COUNT = 2048;
 
     private final Allocation allocation;
-    private final List<Allocation> borrowedLoads = new ArrayList<>();
+    private final List<Allocation> sharedLoads = new ArrayList<>();
 
-    public LoadBorrower(Allocation allocation) {
+    public SharedLoads(Allocation allocation) {
         this.allocation = allocation;
     }
 
-    /** Returns all that {@link #borrowLoads} has returned. */
-    public List<Allocation> getBorrowedLoads() {
-        return borrowedLoads;
+    /** Returns all that {@link #shareLoads} has returned. */
+    public List<Allocation> getLoads() {
+        return sharedLoads;
     }
 
-    /** Borrows as much as possible of what {@code lentLoads} leave of {@code lender}. Call it once for each lender. */
-    public List<Allocation> borrowLoads(Allocation lender, List<Allocation> lentLoads) {
-        long startS = Math.max(allocation.getStartS(), lender.getStartS());
-        long endS = Math.min(allocation.getEndS(), lender.getEndS());
-        if (startS >= endS || borrowedLoads.size() + lentLoads.size() >= MAX_LOAD_COUNT) {
+    /** Shares as much as possible of what {@code earlierSharedLoads} leave of {@code replaced}. Call it once for each replaced allocation. */
+    public List<Allocation> shareLoads(Allocation replaced, List<Allocation> earlierSharedLoads) {
+        long startS = Math.max(allocation.getStartS(), replaced.getStartS());
+        long endS = Math.min(allocation.getEndS(), replaced.getEndS());
+        if (startS >= endS || sharedLoads.size() + earlierSharedLoads.size() >= MAX_LOAD_COUNT) {
             return List.of();
         }
         List<Allocation> loads = new ArrayList<>();
         for (String linkId : allocation.getLinksList()) {
-            if (lender.getLinksList().contains(linkId)) {
+            if (replaced.getLinksList().contains(linkId)) {
                 loads.addAll(listMinimumLoads(
                         linkId,
                         startS,
                         endS,
-                        new Remainder(allocation.getMbps(), LoadSum.create(linkId, borrowedLoads)),
-                        new Remainder(lender.getMbps(), LoadSum.create(linkId, lentLoads))));
+                        new Remainder(allocation.getMbps(), LoadSum.create(linkId, sharedLoads)),
+                        new Remainder(replaced.getMbps(), LoadSum.create(linkId, earlierSharedLoads))));
             }
         }
-        borrowedLoads.addAll(loads);
+        sharedLoads.addAll(loads);
         return loads;
     }
 

@@ -8,8 +8,8 @@ import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
-/** The room on one link for a request, for which some load counts as free, such as that of the reservation that it replaces. */
-public final class LinkRoom {
+/** The free capacity of one link for a request, for which some load counts as free, such as that of the reservation that it replaces. */
+public final class FreeCapacity {
     /** Bounds the work of one search. Its result is then a start before which nothing fits, and the caller asks again. */
     private static final int MAX_SEARCH_STEPS = 32;
 
@@ -17,7 +17,7 @@ public final class LinkRoom {
     private final LoadSum ignored;
 
     /** Only the {@code ignored} allocations that occupy {@code linkId} count. */
-    public LinkRoom(LinkCalendar calendar, String linkId, List<Allocation> ignored) {
+    public FreeCapacity(LinkCalendar calendar, String linkId, List<Allocation> ignored) {
         this.calendar = calendar;
         this.ignored = LoadSum.create(linkId, ignored);
     }
@@ -37,7 +37,7 @@ public final class LinkRoom {
                         >= request.getMbps();
     }
 
-    /** Returns bounds on what committed reservations leave room for instead of {@code request}, which does not fit. */
+    /** Returns bounds on what fits beside the committed reservations instead of {@code request}, which does not fit. */
     public Alternatives findAlternatives(Allocation request, long minStartS) {
         Alternatives.Builder alternatives = Alternatives.newBuilder();
         long maxMbps = getUncommittedMbps(request.getStartS(), request.getEndS());
