@@ -353,7 +353,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             String revisionId,
             FeedRevision revision,
             Consumer<Reply<GroupStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.reviseFeed(customer, feedId, revisionId, revision, call));
+        handleGatedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            leader.feedHandler.reviseFeed(customer, feedId, revisionId, revision, call);
+        });
     }
 
     @Override
@@ -364,7 +367,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void quoteRevision(
             String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.quoteRevision(customer, feedId, revision, call));
+        handleGatedCall(callback, (leader, call) -> {
+            leader.guard.checkAdmitting();
+            leader.feedHandler.quoteRevision(customer, feedId, revision, call);
+        });
     }
 
     @Override
@@ -481,7 +487,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     /** A feed is not whole while a recovery may still return some of its reservations. */
     private <T> void handleFeedCall(Consumer<Reply<T>> callback, BiConsumer<FeedHandler, PendingCall<T>> handler) {
         handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
+            leader.guard.checkRecovered();
             handler.accept(leader.feedHandler, call);
         });
     }

@@ -7,6 +7,7 @@ import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Route;
@@ -167,6 +168,18 @@ public final class Coordinator implements OriginListener {
             return member;
         }
         return release != null && release.mayBeReleased() ? release : null;
+    }
+
+    /** Resumes the recovered reservations of {@code feed} that are still {@code COMMITTING}, and returns one to wait for, or null. */
+    @Nullable
+    Operation resumeRecoveredMembers(FeedState feed) {
+        Operation pending = null;
+        for (Reservation member : feed.reservations()) {
+            if (Reservations.isCommitting(member)) {
+                pending = findUncertainOperation(member);
+            }
+        }
+        return pending;
     }
 
     /** Returns a member of {@code customer} that an earlier leader may have confirmed, and whose commit may yet be prompt. */

@@ -105,7 +105,7 @@ public final class CustomerHandler {
             loadPresentVersion(reservation, call, () -> {
                 Reservation present = getPresentVersion(Reservations.createKey(reservation));
                 call.completeAfterBarrier(new Reply.Success<>(
-                        Reservations.isBooked(present)
+                        Reservations.isUnreleased(present)
                                 ? Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                                         .build()
                                 : present));
@@ -151,7 +151,8 @@ public final class CustomerHandler {
     private void startSetup(
             String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
         Runnable retry = () -> reserve(customer, requestId, request, call);
-        if (coordinator.getFlowControl().queueBehindEarlierSetups(call, customer, request.getDestination(), retry)) {
+        if (coordinator.getFlowControl().queueBehindEarlierSetups(call, customer, request.getDestination(), retry)
+                || awaitRecoveredMembers(customer, RequestSyntax.findReferencedId(request), call, retry)) {
             return;
         }
         Reservation reservation = resolver.resolve(customer, requestId, request);
@@ -167,6 +168,21 @@ public final class CustomerHandler {
             transaction.negotiateSingle(permit, search);
             transaction.getMembers().getFirst().addCall(call);
         }
+    }
+
+    /** Returns true if the feed of {@code requestId} has a reservation that may be confirmed but is {@code COMMITTING}, and runs {@code retry} after its confirmation. */
+    boolean awaitRecoveredMembers(String customer, @Nullable String requestId, PendingCall<?> call, Runnable retry) {
+        Reservation named = coordinator.getFeeds().findReservation(customer, requestId);
+        if (named == null) {
+            return false;
+        }
+        Operation pending = Reservations.wasConfirmed(named)
+                ? coordinator.resumeRecoveredMembers(coordinator.getFeeds().getFeed(named))
+                : coordinator.findUncertainOperation(named);
+        if (pending != null) {
+            pending.addListener(call, _ -> call.runHandler(retry));
+        }
+        return pending != null;
     }
 
     /** Returns true if another request is changing what {@code reservation} would, and runs {@code retry} after its outcome. */
@@ -235,6 +251,11 @@ public final class CustomerHandler {
     /** A decided change of another part of the feed may wait for an unreachable domain, so the release does not wait for it. */
     private void startRelease(ByteString key, PendingCall<Reservation> call) {
         Reservation present = getPresentVersion(key);
+        if (Reservations.isCommitting(present)
+                && awaitRecoveredMembers(
+                        present.getCustomer(), present.getRequestId(), call, () -> startRelease(key, call))) {
+            return;
+        }
         if (Reservations.isBooked(present)) {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(

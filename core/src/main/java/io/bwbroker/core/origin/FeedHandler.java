@@ -181,10 +181,11 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                 () -> call.runHandler(() -> {
                     Reservation member = feeds.findReservation(customer, feedId);
                     Operation uncertain = member == null ? null : coordinator.findUncertainOperation(member);
-                    if (uncertain == null) {
+                    Runnable retry = () -> loadFeed(customer, feedId, unconfirmedKind, call, handler);
+                    if (uncertain != null) {
+                        uncertain.addListener(call, _ -> retry.run());
+                    } else if (!customers.awaitRecoveredMembers(customer, feedId, call, retry)) {
                         handler.accept(coordinator.getResolver().getFeed(customer, feedId, unconfirmedKind));
-                    } else {
-                        uncertain.addListener(call, _ -> loadFeed(customer, feedId, unconfirmedKind, call, handler));
                     }
                 }));
     }

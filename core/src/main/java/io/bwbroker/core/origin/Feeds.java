@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
@@ -133,15 +134,16 @@ final class Feeds {
                     .setPhase(Reservation.Phase.CONFIRMED)
                     .clearLockedFeedIds()
                     .build();
+            boolean joins = isChange(member) && !isListed(member);
             List<Reservation> replaced =
-                    isChange(member) ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
+                    joins ? addMember(getEditor.apply(member), member, /* confirming= */ true) : List.of();
             log.append(LogRecord.newBuilder()
                     .setReservation(member)
                     .addAllRelatedReservations(replaced)
                     .setConfirmation(true));
             releasing.addAll(replaced);
-            if (!isChange(member) && needsRow(member)) {
-                // After a recovery, the first reservation of a feed can be confirmed after others.
+            if (!joins && needsRow(member)) {
+                // A recovery has already added the member to its feed.
                 getEditor.apply(member).putReservation(member);
             }
         }
@@ -179,37 +181,41 @@ final class Feeds {
 
     /** Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it. */
     LogRecord.Builder createRecord(Reservation reservation) {
-        Reservation old = reservation.getPhase() == Reservation.Phase.COMMITTING ? findReplaced(reservation) : null;
-        if (old != null && isUnreleased(old)) {
-            // The origin has freed the old allocation to make room for the recovered one.
-            LogRecord.Builder record =
-                    createRecord(beginReplacement(old, reservation).build());
-            return record.addRelatedReservations(record.getReservation()).setReservation(reservation);
-        }
-        if (!Reservations.wasConfirmed(reservation) || !needsRow(reservation)) {
+        if (!needsRow(reservation) || (reservation.getNeverConfirmed() && !isListed(reservation))) {
             return LogRecord.newBuilder().setReservation(reservation);
         }
-        Reservation released = migration.assignFeed(reservation);
-        Reservation stored = log.findReservation(Reservations.createKey(released));
-        boolean known = stored != null && Reservations.wasConfirmed(stored);
-        if (stored != null && known && !Reservations.isBooked(stored)) {
-            return LogRecord.newBuilder().setReservation(released);
+        Reservation member = migration.assignFeed(reservation);
+        Reservation stored = log.findReservation(Reservations.createKey(member));
+        boolean known = stored != null && (Reservations.wasConfirmed(stored) || isListed(stored));
+        if (stored != null && known && !Reservations.isUnreleased(stored)) {
+            return LogRecord.newBuilder().setReservation(member);
         }
-        FeedEditor editor = new FeedEditor(getFeed(released));
+        FeedEditor editor = new FeedEditor(getFeed(member));
         List<Reservation> replaced = known
                 ? List.of()
                 : addMember(
                         editor,
-                        released.toBuilder()
-                                .setPhase(Reservation.Phase.CONFIRMED)
+                        member.toBuilder()
+                                .setPhase(Reservation.Phase.COMMITTING)
                                 .build(),
                         /* confirming= */ false);
+        if (!Reservations.isUnreleased(member)) {
+            editor.addRelease(member);
+        }
         Event.Builder cause = Event.newBuilder();
-        released.getDisruptionsList().stream()
+        member.getDisruptionsList().stream()
                 .filter(Disruptions::isTermination)
                 .forEach(termination -> Disruptions.setCause(cause, termination));
-        LogRecord.Builder record = createRecord(editor.addRelease(released).buildState(), cause.build());
-        return record.setReservation(released).addAllRelatedReservations(replaced);
+        LogRecord.Builder record =
+                createRecord(editor.buildState(), cause.build()).setReservation(member);
+        int index = Iterables.indexOf(
+                record.getRelatedReservationsList(),
+                related -> related.getRequestId().equals(member.getRequestId()));
+        if (index >= 0) {
+            // This copy of the member has the lists that the feed derives.
+            record.setReservation(record.getRelatedReservations(index)).removeRelatedReservations(index);
+        }
+        return record.addAllRelatedReservations(replaced);
     }
 
     /** Returns a record that stores {@code reservation} with its feed, when {@code outage} is new or has been shortened. */
@@ -279,14 +285,26 @@ final class Feeds {
         }
     }
 
-    /** Returns the reservation whose release {@code member} begins, if any. */
+    /** Returns whether the row of its feed lists {@code reservation}. */
+    private boolean isListed(Reservation reservation) {
+        Feed feed = log.find(
+                StoreKeys.createFeedKey(reservation.getCustomer(), Reservations.getFeedId(reservation)), Feed.parser());
+        return feed != null && feed.getRequestIdsList().contains(reservation.getRequestId());
+    }
+
+    /** Returns the reservations whose release {@code member} begins. */
     private List<Reservation> addMember(FeedEditor editor, Reservation member, boolean confirming) {
         Reservation old = findReplaced(member);
-        List<Reservation> releasing = old != null && isUnreleased(old)
-                ? List.of(beginReplacement(old, member)
-                        .setReplacementReported(confirming)
-                        .build())
-                : List.of();
+        List<Reservation> releasing = new ArrayList<>();
+        if (old != null && Reservations.isCommitting(old) && isChange(old) && !isListed(old)) {
+            // The restored state has the decision of old, but not its confirmation.
+            releasing.addAll(addMember(editor, migration.assignFeed(old), /* confirming= */ false));
+        }
+        if (old != null && Reservations.isUnreleased(old)) {
+            releasing.add(beginReplacement(old, member)
+                    .setReplacementReported(confirming)
+                    .build());
+        }
         releasing.forEach(editor::putReservation);
         editor.addMember(member, old);
         return releasing;
@@ -298,11 +316,6 @@ final class Feeds {
 
     private Reservation.Builder beginReplacement(Reservation old, Reservation member) {
         return Release.begin(log, old, member.getArrivalMs() / 1000).setReplacedBy(member.getRequestId());
-    }
-
-    /** A recovery returns a confirmed reservation as committing. */
-    private static boolean isUnreleased(Reservation old) {
-        return Reservations.isBooked(old) || old.getPhase() == Reservation.Phase.COMMITTING;
     }
 
     private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {

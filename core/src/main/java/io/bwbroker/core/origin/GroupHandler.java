@@ -24,13 +24,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls about groups of reservations. */
 public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandler customers) {
     /** A call's parameters, normalized. {@code group} has only the IDs of {@code requests}. */
     private record Submission(
-            Group group, Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {}
+            Group group, Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {
+        /** Returns the request IDs by which the call names the feeds that it changes. */
+        List<String> listReferencedIds() {
+            return Stream.concat(
+                            revisions.keySet().stream(),
+                            requests.values().stream()
+                                    .flatMap(request -> Stream.ofNullable(RequestSyntax.findReferencedId(request))))
+                    .toList();
+        }
+    }
 
     /** {@code requests} are by request ID and {@code revisions} by feed ID, in the order of the body. */
     public void reserve(
@@ -109,11 +119,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
 
     private void loadAndStart(Submission submission, PendingCall<GroupStatus> call) {
         List<String> requestIds = new ArrayList<>(submission.requests.keySet());
-        requestIds.addAll(submission.revisions.keySet());
-        submission.requests.values().stream()
-                .map(RequestSyntax::findReferencedId)
-                .filter(Objects::nonNull)
-                .forEach(requestIds::add);
+        requestIds.addAll(submission.listReferencedIds());
         coordinator
                 .getFeeds()
                 .prefetch(
@@ -128,8 +134,12 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
             answerAfter(stored, this::findPendingOperation, call);
             return;
         }
-        GroupPlan plan = new GroupPlan(coordinator, submission.group, submission.requests, submission.revisions);
         Runnable retry = () -> loadAndStart(submission, call);
+        if (submission.listReferencedIds().stream()
+                .anyMatch(id -> customers.awaitRecoveredMembers(submission.group.getCustomer(), id, call, retry))) {
+            return;
+        }
+        GroupPlan plan = new GroupPlan(coordinator, submission.group, submission.requests, submission.revisions);
         Group group = plan.getGroup();
         List<Reservation> members = plan.getMembers();
         if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))

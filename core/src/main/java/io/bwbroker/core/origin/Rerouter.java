@@ -261,12 +261,11 @@ final class Rerouter {
 
     /** Returns null while a transaction changes the feed. The next pass visits it again. */
     private @Nullable FeedState findUnlocked(FeedWatch watch) {
-        return coordinator
-                                .getState()
-                                .findUndecidedChange(StoreKeys.createFeedKey(watch.getCustomer(), watch.getFeedId()))
-                        == null
+        ByteString key = StoreKeys.createFeedKey(watch.getCustomer(), watch.getFeedId());
+        FeedState feed = coordinator.getState().findUndecidedChange(key) == null
                 ? FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId())
                 : null;
+        return feed == null || coordinator.resumeRecoveredMembers(feed) != null ? null : feed;
     }
 
     private @Nullable Reservation findCandidate(FeedState feed, Set<String> triedIds) {

@@ -3,15 +3,25 @@ package io.bwbroker.simulation.scenario;
 import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.BrokerService;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,20 +57,167 @@ class FeedRestoreTest {
         scenario.finish();
     }
 
-    private void reviseFeed(int index, FeedRevision revision) {
-        assertThat(scenario.await(scenario.checker.<GroupStatus>callLeader(
-                                "d0",
-                                (node, callback) ->
-                                        node.getBroker().reviseFeed(CUSTOMER, "feed", "r" + index, revision, callback)))
+    @Test
+    void releaseIncludesRecoveredReplacementThatIsStillCommitting() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.reserve("feed", 1_000);
+        reserve(
+                "replacement",
+                ReservationRequest.newBuilder().setReplaces("feed").setMbps(2_000));
+        restoreWithoutAcknowledgements(backup);
+
+        ClientCall<FeedStatus> release =
+                startCall((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
+        deliverAcknowledgements();
+
+        assertThat(release.getValue().getFeed().getReleased()).isTrue();
+        assertThat(getPhase("replacement")).isEqualTo(Phase.RELEASED);
+        assertThat(getFeed().feed().getReleased()).isTrue();
+        scenario.finish();
+    }
+
+    @Test
+    void revisionIncludesRecoveredExtensionThatIsStillCommitting() {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        reserve(
+                "extension",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(600));
+        restoreWithoutAcknowledgements(backup);
+
+        ClientCall<GroupStatus> group =
+                startGroup(Map.of(), FeedRevision.newBuilder().setMbps(2_000));
+        deliverAcknowledgements();
+
+        assertThat(group.getValue().getReservationsCount()).isEqualTo(2);
+        assertThat(getFeed().listBooked()).extracting(Reservation::getMbps).containsExactly(2_000L, 2_000L);
+        scenario.finish();
+    }
+
+    @Test
+    void releaseOfRevisedReservationWaitsForItsRecoveredReplacement() {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        reviseFeed(0, FeedRevision.newBuilder().setMbps(2_000).build());
+        restoreWithoutAcknowledgements(backup);
+
+        ClientCall<Reservation> release = scenario.checker.release("d0", "feed");
+        deliverAcknowledgements();
+
+        assertThat(release.getValue().getReleasePending()).isFalse();
+        assertThat(getPhase("feed:r0")).isEqualTo(Phase.RELEASED);
+        scenario.finish();
+    }
+
+    @Test
+    void recoveredReleaseOfBackupDoesNotReleaseTheFeed() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        ReservationRequest request = scenario.createRequest(1_000);
+        scenario.await(scenario.checker.reserveGroup(
+                "d0",
+                "pair",
+                Map.of(
+                        "feed",
+                        request,
+                        "backup",
+                        request.toBuilder().setDiverseFrom("feed").build())));
+        reviseFeed(0, FeedRevision.newBuilder().setBackup(false).build());
+        List<Object> expected = describeFeed();
+
+        restoreOrigin(backup);
+
+        assertThat(describeFeed()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void feedCanBeReadAndReleasedButNotRevisedWhileAwaitingResume() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.reserve("feed", 1_000);
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+
+        assertThat(getFeed().listBooked()).hasSize(1);
+        assertFailure(startRevision(0, FeedRevision.newBuilder().setMbps(2_000).build()), Reply.Kind.UNAVAILABLE);
+        this.<FeedStatus>callOrigin((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
+        assertThat(getPhase("feed")).isEqualTo(Phase.RELEASED);
+    }
+
+    private void restoreOrigin(Snapshot backup) {
+        scenario.restore("d0", backup);
+        scenario.startAndResume("d0");
+    }
+
+    /** Leaves every recovered reservation in the phase {@code COMMITTING}. */
+    private void restoreWithoutAcknowledgements(Snapshot backup) {
+        dropAcknowledgements();
+        restoreOrigin(backup);
+    }
+
+    private void dropAcknowledgements() {
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d0", Signal.Type.COMMITTED)
+                        || envelope.matches("d2", "d0", Signal.Type.COMMITTED));
+    }
+
+    private void deliverAcknowledgements() {
+        scenario.runForMs(100);
+        scenario.deliverAllSignals();
+        scenario.runForMs(10_000);
+    }
+
+    private void reserve(String requestId, ReservationRequest.Builder request) {
+        assertThat(scenario.await(scenario.checker.reserve("d0", requestId, request.build()))
                         .getValue()
-                        .getFeedsCount())
-                .isOne();
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+    }
+
+    private GroupStatus reviseFeed(int index, FeedRevision revision) {
+        GroupStatus result = scenario.await(startRevision(index, revision)).getValue();
+        assertThat(result.getFeedsCount()).isOne();
+        return result;
+    }
+
+    private ClientCall<GroupStatus> startRevision(int index, FeedRevision revision) {
+        return startCall((broker, callback) -> broker.reviseFeed(CUSTOMER, "feed", "r" + index, revision, callback));
+    }
+
+    private ClientCall<GroupStatus> startGroup(
+            Map<String, ReservationRequest> requests, FeedRevision.Builder revision) {
+        return startCall((broker, callback) ->
+                broker.reserveGroup(CUSTOMER, "group", requests, Map.of("feed", revision.build()), callback));
+    }
+
+    private <T> ClientCall<T> startCall(BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
+        return scenario.checker.callLeader("d0", (node, callback) -> invocation.accept(node.getBroker(), callback));
+    }
+
+    private <T> T callOrigin(BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {
+        return scenario.await(startCall(invocation)).getValue();
+    }
+
+    private void assertFailure(ClientCall<?> call, Reply.Kind expectedKind) {
+        assertThat(scenario.await(call).getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(expectedKind));
+    }
+
+    private Phase getPhase(String requestId) {
+        return this.<Reservation>callOrigin((broker, callback) -> broker.getReservation(CUSTOMER, requestId, callback))
+                .getPhase();
+    }
+
+    private FeedState getFeed() {
+        return new FeedState(
+                this.<FeedStatus>callOrigin((broker, callback) -> broker.getFeed(CUSTOMER, "feed", callback)));
     }
 
     private List<Object> describeFeed() {
-        FeedState feed = new FeedState(scenario.await(scenario.checker.<FeedStatus>callLeader(
-                        "d0", (node, callback) -> node.getBroker().getFeed(CUSTOMER, "feed", callback)))
-                .getValue());
+        FeedState feed = getFeed();
         return List.of(
                 feed.getIntent(),
                 feed.feed().getReleased(),

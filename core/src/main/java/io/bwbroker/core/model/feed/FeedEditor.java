@@ -64,7 +64,7 @@ public final class FeedEditor {
             feed.setReroutePercent(request.getReroutePercent());
         }
         if (member.hasIntent()) {
-            if (member.getArrivalMs() >= feed.getChangedMs()) {
+            if (member.getArrivalMs() > feed.getChangedMs()) {
                 intent.clear().mergeFrom(member.getIntent());
             }
         } else if (!Reservations.isPrimary(member)) {
@@ -182,7 +182,7 @@ public final class FeedEditor {
                 result.setSettledMicros(result.getSettledMicros() + Reservations.getNetMicros(reservation));
             } else {
                 result.addRequestIds(reservation.getRequestId());
-                kept.add(Reservations.isBooked(reservation) ? addLists(reservation, booked) : reservation);
+                kept.add(Reservations.isUnreleased(reservation) ? addLists(reservation, booked) : reservation);
             }
         }
         return new FeedState(result.build(), kept);

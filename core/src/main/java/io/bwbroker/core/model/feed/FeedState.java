@@ -135,13 +135,14 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         return feed.getIntent();
     }
 
+    /** Includes the recovered reservations that are still {@code COMMITTING}. No other reservation of a feed is in that phase. */
     public List<Reservation> listBooked() {
-        return reservations.stream().filter(Reservations::isBooked).toList();
+        return reservations.stream().filter(Reservations::isUnreleased).toList();
     }
 
     public List<Reservation> listBooked(String legId) {
         return reservations.stream()
-                .filter(reservation -> Reservations.isBooked(reservation)
+                .filter(reservation -> Reservations.isUnreleased(reservation)
                         && reservation.getLegId().equals(legId))
                 .toList();
     }
@@ -168,7 +169,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         Reservation last = null;
         for (Reservation reservation : reservations) {
             if (reservation.getLegId().equals(legId)
-                    && (Reservations.isBooked(reservation) || Reservations.isSettled(reservation))
+                    && (Reservations.isUnreleased(reservation) || Reservations.isSettled(reservation))
                     && (overlapsInterval(reservation)
                             || reservation.getStartS() == getIntent().getEndS()
                             || (last != null && reservation.getStartS() <= last.getEndS()))

@@ -38,6 +38,15 @@ public final class Reservations {
         return reservation.getPhase() == Reservation.Phase.CONFIRMED;
     }
 
+    /** As {@link #isBooked}, but includes {@code COMMITTING}, the phase in which a recovery returns a confirmed reservation. */
+    public static boolean isUnreleased(Reservation reservation) {
+        return isBooked(reservation) || isCommitting(reservation);
+    }
+
+    public static boolean isCommitting(Reservation reservation) {
+        return reservation.getPhase() == Reservation.Phase.COMMITTING;
+    }
+
     public static boolean wasConfirmed(Reservation reservation) {
         return switch (reservation.getPhase()) {
             case CONFIRMED, RELEASING, RELEASED -> !reservation.getNeverConfirmed();
