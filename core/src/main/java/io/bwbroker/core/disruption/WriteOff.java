@@ -78,12 +78,15 @@ final class WriteOff {
         runAfterReplication(attempts.hasNext() ? () -> endAttempts(attempts) : this::endAllocations);
     }
 
+    /** Also ends those that a sibling's replacement has freed here, whose release the domains downstream still need. */
     private void endAllocations() {
         String neighbourId = order.getReservationId();
         long timeS = order.getDisruption().getStartS();
         runSweep(
-                (history, cursor) -> history.listLiveHolds(
-                        cursor, timeS, hold -> Borders.crossesBorder(hold, neighbourId), Sweep.PAGE_SIZE),
+                (history, cursor) -> history.listSegments(
+                        cursor,
+                        hold -> hold.getAllocation().getEndS() > timeS && Borders.crossesBorder(hold, neighbourId),
+                        Sweep.PAGE_SIZE),
                 hold -> endAllocation(parseAttempt(hold), order.getDisruption(), /* unacknowledged= */ false),
                 this::presumeCredits);
     }

@@ -36,7 +36,7 @@ final class EventPolls {
 
     private record Answer(Poll poll, Supplier<Response> response) {}
 
-    private final class Poll {
+    private static final class Poll {
         final ApiCall call;
         final long afterSeq;
         boolean mayWait;

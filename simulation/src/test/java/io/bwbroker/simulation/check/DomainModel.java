@@ -51,7 +51,7 @@ public final class DomainModel {
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
     private final Set<String> admittedReservationIds = new HashSet<>();
     private final Set<String> refusedReservationIds = new HashSet<>();
-    private final List<Hold> overlappingHolds = new ArrayList<>();
+    private final Map<ByteString, Hold> overlappingHolds = new HashMap<>();
     private final Set<ByteString> heldAttempts = new HashSet<>();
     private final Set<List<Object>> refusals = new HashSet<>();
     private final List<Event> events = new ArrayList<>();
@@ -142,9 +142,7 @@ public final class DomainModel {
                 hold.getDecision().getAttempt());
         holds.put(key, hold);
         heldAttempts.add(hold.getAttempt());
-        if (hold.getOverlapsCount() > 0) {
-            overlappingHolds.add(hold);
-        }
+        overlappingHolds.compute(hold.getAttempt(), (_, _) -> hold.getOverlapsCount() > 0 ? hold : null);
         Allocation allocation = hold.getAllocation();
         checkOverlaps(hold);
         checkCapacity(allocation.getLinksList());
@@ -352,7 +350,7 @@ public final class DomainModel {
     }
 
     private Stream<Hold> streamCommittedOverlappingHolds() {
-        return overlappingHolds.stream().filter(hold -> allocations.containsValue(hold.getAllocation()));
+        return overlappingHolds.values().stream().filter(hold -> allocations.containsValue(hold.getAllocation()));
     }
 
     /** The load that a hold has borrowed counts once, so it is subtracted while its lender is allocated. */
