@@ -87,7 +87,8 @@ final class WriteOff {
                         cursor,
                         hold -> hold.getAllocation().getEndS() > timeS && Borders.crossesBorder(hold, neighbourId),
                         Sweep.PAGE_SIZE),
-                hold -> endAllocation(parseAttempt(hold), order.getDisruption(), /* unacknowledged= */ false),
+                segment -> endAllocation(
+                        parseAttempt(segment.getHold()), order.getDisruption(), /* unacknowledged= */ false),
                 this::presumeCredits);
     }
 
@@ -128,8 +129,8 @@ final class WriteOff {
                 });
     }
 
-    private void runSweep(Sweep.PageReader<Hold> pageReader, Consumer<Hold> visitor, Runnable next) {
-        Sweep<Hold> sweep = new Sweep<>(reader, () -> pageReader, visitor);
+    private <T> void runSweep(Sweep.PageReader<T> pageReader, Consumer<T> visitor, Runnable next) {
+        Sweep<T> sweep = new Sweep<>(reader, () -> pageReader, visitor);
         sweep.start();
         sweep.runWhenIdle(next);
     }
