@@ -97,3 +97,26 @@ flight and three alternating rounds of 2,000 PUTs after one for warm-up, without
 
 The Java client also binds the whole response, which the generator does not need. At ten times the CPU it would take about 2 of the 32 cores at 3,000
 setups/s, and most of the machine at 40,000/s, so the generator keeps its own transport.
+
+## The origin at saturation
+
+An origin costs about 300 µs more per setup than a transit domain, and we expected HTTP and JSON to be most of that. A profile of a saturated origin's state thread
+(`afa51d9`, native image, preset `small`, 5,791 samples, by the package of the sampled method) shows otherwise:
+
+| Netty and TLS | Jackson, our JSON and documents | Our HTTP code | Protobuf | `core` | Collector | JDK classes | Kernel |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8% | 4% | 2% | 14% | 14% | 16% | 21% | 14% |
+
+The last three columns include some work for the API. No method of the API had more than 0.7%, so that code stayed as it is. One real waste was in the queue: a request
+was resolved before its wait and again after it. Since `255e582` it is queued first if others are waiting. That was not measured by itself.
+
+The generator at 40,000/s, against 35 stub servers in its own process that answer with 1,300 bytes. These are single runs at a load average of about 90.
+
+| Threads | Tick | Compiler | µs per call | Cores |
+| --- | --- | --- | --- | --- |
+| 7 | 0.5 ms | C1 | 49 | 2.0 |
+| **4** | **2 ms** | **C1** (`3c9e403`) | **41** | **1.6** |
+| 3 | 2 ms | C2, without the compiler's threads | 26 | 1.0 |
+
+The tick grows with the rate above 10,000/s. Its wait counts as latency, but the nodes also get larger batches, so compare two commits with the same generator.
+C2 stays off because its compilation takes cores from the nodes during a run (optimized-code.md).
