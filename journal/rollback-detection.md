@@ -45,4 +45,5 @@ A held member may be aborted only if no sibling is committed, and any neighbour 
 | Hold a member again when a sibling moves to a new first hop | Sound, but a further round for most protected pairs. |
 | The hold's receipt names the first hops so far, and those of the members' cheapest routes | Built. A group can stay partial if the origin loses its data between two `COMMIT`s, and the committed member took a later route whose neighbour is down. No client was told that such a group is confirmed, and its retry completes it. |
 
-The holds still wait for the scans of the connected neighbours, so they outlast 10 s when a scan does.
+At first the holds also waited for the scans of the connected neighbours, and stayed for 15.5 s during a scan of 53,000 records under load. The origin now asks each neighbour for a
+commit with the group's term and arrival time, which the attempt index answers. The scan still decides if the neighbour runs `afa51d9`, or has 20,000 later commits of that term.

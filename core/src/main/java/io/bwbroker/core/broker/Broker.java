@@ -27,8 +27,9 @@ import io.bwbroker.core.origin.FeedHandler;
 import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.origin.PendingCalls;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
-import io.bwbroker.core.recovery.NeighbourSessions;
+import io.bwbroker.core.recovery.CallGuard;
 import io.bwbroker.core.recovery.RollbackGuard;
+import io.bwbroker.core.recovery.SessionTable;
 import io.bwbroker.core.recovery.StartupGate;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.ClockGuard;
@@ -71,7 +72,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             LeaderLog log,
             Scheduler scheduler,
             PendingCalls calls,
-            RollbackGuard guard,
+            RollbackGuard recovery,
+            CallGuard guard,
             Participant participant,
             CustomerHandler customers,
             GroupHandler groups,
@@ -88,7 +90,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private final BrokerEnvironment environment;
     private final BrokerOptions options;
 
-    private NeighbourSessions sessions = new NeighbourSessions();
+    private SessionTable sessions = new SessionTable();
     private DomainState state;
     private @Nullable Leadership leadership;
     /** The first term in which this process has led, or has followed a running leader. */
@@ -131,7 +133,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         } else {
             runAsLeader(leader -> {
                 leader.log.completeOldestEntry();
-                leader.guard.onEntryDurable();
+                leader.recovery.onEntryDurable();
             });
         }
     }
@@ -142,7 +144,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         // A domain's first leader has nothing to lose.
         boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
         onLeaderObserved(term);
-        sessions = new NeighbourSessions();
+        sessions = new SessionTable();
         startHandlers(log, verified);
     }
 
@@ -175,7 +177,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();
         }
-        RollbackGuard guard = new RollbackGuard(
+        RollbackGuard recovery = new RollbackGuard(
                 state,
                 log,
                 reader,
@@ -186,7 +188,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 sessions,
                 originId -> Objects.requireNonNull(leadership).outages.repeatNotices(originId),
                 this::restartHandlers);
-        Coordinator coordinator = guard.getCoordinator();
+        CallGuard guard = recovery.getCallGuard();
+        Coordinator coordinator = recovery.getCoordinator();
         CustomerHandler customers = new CustomerHandler(state, log, reader, environment, coordinator);
         NoticeSender notices = new NoticeSender(
                 state,
@@ -205,6 +208,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 log,
                 scheduler,
                 new PendingCalls(log, scheduler),
+                recovery,
                 guard,
                 coordinator.getParticipant(),
                 customers,
@@ -217,7 +221,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 new EventFeeds(state, reader, scheduler));
         runAsLeader(leader -> {
             clockGuard.start();
-            leader.guard.start(verified);
+            leader.recovery.start(verified);
         });
     }
 
@@ -245,7 +249,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onNeighbourConnected(String neighbourId) {
         runAsLeader(leader -> {
-            leader.guard.onNeighbourConnected(neighbourId);
+            leader.recovery.onNeighbourConnected(neighbourId);
             leader.participant.onNeighbourConnected(neighbourId);
             leader.terminations.onNeighbourConnected(neighbourId);
         });
@@ -253,7 +257,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void onNeighbourDisconnected(String neighbourId) {
-        runAsLeader(leader -> leader.guard.onNeighbourDisconnected(neighbourId));
+        runAsLeader(leader -> leader.recovery.onNeighbourDisconnected(neighbourId));
         runAsLeader(leader -> leader.participant.onNeighbourDisconnected(neighbourId));
     }
 
@@ -266,7 +270,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);
             } else {
-                leader.guard.onBorderMessage(neighbourId, signal);
+                leader.recovery.onBorderMessage(neighbourId, signal);
             }
             leader.scheduler.runTasks();
         }
@@ -442,7 +446,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkAdmitting();
             Identifiers.checkName("neighbour", neighbourId);
-            if (sessions.listConnected().contains(neighbourId)) {
+            if (sessions.isConnected(neighbourId)) {
                 throw new InvalidInputException(
                         Reply.Kind.CONFLICT,
                         "neighbour",
@@ -456,14 +460,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void getRecovery(Consumer<Reply<RecoveryReport>> callback) {
         handleCall(
                 callback,
-                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport())));
+                (leader, call) -> call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport())));
     }
 
     @Override
     public void resumeAdmission(String actor, boolean force, Consumer<Reply<RecoveryReport>> callback) {
         handleCall(callback, (leader, call) -> {
-            leader.guard.resumeAdmission(actor, force);
-            call.completeAfterBarrier(new Reply.Success<>(leader.guard.createReport()));
+            leader.recovery.resumeAdmission(actor, force);
+            call.completeAfterBarrier(new Reply.Success<>(leader.recovery.createReport()));
         });
     }
 

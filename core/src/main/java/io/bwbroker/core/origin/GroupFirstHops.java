@@ -1,10 +1,10 @@
 package io.bwbroker.core.origin;
 
-import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.state.ActiveConfig;
+import io.bwbroker.proto.GroupReceipt;
 import io.bwbroker.proto.Reservation;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupFirstHops {
     private final Set<String> neighbourIds = new TreeSet<>();
+    private final long firstSequence;
 
     GroupFirstHops(Coordinator coordinator, List<Reservation> members) {
+        firstSequence = coordinator.takeSequence();
         ActiveConfig config = coordinator.getState().getConfig();
         Set<String> lastDomainIds = new HashSet<>(Set.of(coordinator.getState().getDomainId()));
         for (Reservation member : members) {
@@ -43,7 +45,11 @@ final class GroupFirstHops {
     LocalAttempt addToAttempt(LocalAttempt local) {
         addNeighbour(local.getDownstreamDomain());
         return local.withContext(local.context().toBuilder()
-                .setOriginReceipt(ByteString.copyFromUtf8(String.join(" ", neighbourIds)))
+                .setOriginReceipt(GroupReceipt.newBuilder()
+                        .addAllFirstHops(neighbourIds)
+                        .setFirstSequence(firstSequence)
+                        .build()
+                        .toByteString())
                 .build());
     }
 

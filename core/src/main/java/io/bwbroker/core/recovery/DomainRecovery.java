@@ -116,10 +116,6 @@ final class DomainRecovery {
         return isPending(neighbourId) && (scan == null || !scan.hasScanned());
     }
 
-    boolean isHeard(String neighbourId) {
-        return getScan(neighbourId).isHeard();
-    }
-
     /** Returns a view of the neighbours whose first scan a suspended domain waits for. */
     Set<String> listUnscannedNeighbours() {
         return isSuspended() ? Sets.filter(getNeighbours(), this::awaitsFirstScan) : Set.of();

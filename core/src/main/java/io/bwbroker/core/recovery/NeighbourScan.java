@@ -88,7 +88,7 @@ final class NeighbourScan {
     }
 
     /** Returns whether the neighbour answers. */
-    boolean isHeard() {
+    private boolean isHeard() {
         return progress.hasStatus() && (openRequest == null || !openRequest.hasStalled());
     }
 

@@ -39,13 +39,13 @@ final class PositionExchange {
     private final BorderChannel channel;
     private final HashFunction mac;
     /** An announcement overwrites the previous one, so it goes only to the neighbours whose evidence was examined. */
-    private final NeighbourSessions sessions;
+    private final SessionTable sessions;
 
     private LogCounters announced;
     private boolean throttled;
 
     PositionExchange(
-            DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, NeighbourSessions sessions) {
+            DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, SessionTable sessions) {
         this.state = state;
         this.log = log;
         this.scheduler = scheduler;

@@ -1,7 +1,7 @@
 package io.bwbroker.core.signalling;
 
-import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -28,7 +28,7 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
     /**
      * Returns {@code local} as this domain forwards it. The origin leaves the receipt of a group's member with the next domain, so that
      * it can still commit the member if it loses its state after the {@code COMMIT} of a sibling. Before that, {@code origin_receipt} holds
-     * the first hops of the group, separated by spaces.
+     * a partial {@code GroupReceipt}.
      */
     LocalAttempt updateOriginReceipt(LocalAttempt local, LoggedHold hold) {
         if (!local.context().hasOriginReceipt() || local.isLast()) {
@@ -40,10 +40,11 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
             Reservation reservation = Objects.requireNonNull(
                     log.findReservation(StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId())));
             CommitReceipt.Builder content = createContent(local, hold, reservation).toBuilder();
-            content.getGroupBuilder()
-                    .addAllFirstHops(Splitter.on(' ')
-                            .omitEmptyStrings()
-                            .split(local.context().getOriginReceipt().toStringUtf8()));
+            try {
+                content.getGroupBuilder().mergeFrom(local.context().getOriginReceipt());
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException("the draft of a group's receipt is malformed", e);
+            }
             ByteString receipt = sealer.sealHold(local.key(), content.build());
             if (receipt.size() <= ReceiptSealer.MAX_LIST_BYTES) {
                 context.setOriginReceipt(receipt);

@@ -3,10 +3,12 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
@@ -52,6 +54,49 @@ class GroupRestoreTest {
                 .containsExactly("west", "east");
         assertThat(group.getReservations(1).getRequest()).isEqualTo(requests.get("east"));
         assertThat(reserveGroup().getValue()).isEqualTo(group);
+    }
+
+    /** No scan ends. If {@code commitsWest}, d0 has committed its member. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resolvesHoldsBeforeScansEnd(boolean commitsWest) {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d2", Signal.Type.COMMIT)
+                        || (!commitsWest && envelope.matches("d1", "d0", Signal.Type.COMMIT)));
+        reserveGroup();
+        scenario.restore("d1", snapshot);
+        scenario.deliverAllSignals();
+        Signal strayPage = Signal.newBuilder()
+                .setBorderMessage(BorderMessage.newBuilder()
+                        .setScanPage(ScanPage.getDefaultInstance())
+                        .build()
+                        .toByteString())
+                .build();
+        scenario.federation
+                .getNetwork()
+                .setBorderRewriter(
+                        envelope -> envelope.parseBorderMessage().getScanPage().getLast()
+                                ? new Envelope(envelope.from(), envelope.to(), strayPage)
+                                : envelope);
+
+        scenario.start("d1");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getCounts("d1").getChargeCount()).isZero();
+        assertThat(scenario.federation.listDomains())
+                .allMatch(domain -> domain.getLeader()
+                        .getBroker()
+                        .getLocalView()
+                        .listHolds()
+                        .isEmpty());
+        assertThat(scenario.getCounts("d3").getChargeCount()).isEqualTo(commitsWest ? 1 : 0);
+        scenario.federation.getNetwork().setBorderRewriter(envelope -> envelope);
+        scenario.startAndResume("d1");
+        scenario.finish();
     }
 
     /** Only d0 has a record of the decision. */

@@ -15,6 +15,7 @@ import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
@@ -22,6 +23,7 @@ import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * derived from the {@link Ledger}, and follow the rows that format versions 1 and 2 stored.
  */
 public record History(KeyValueView view) {
+    private static final int MAX_SEARCHED_ATTEMPT_COUNT = 20_000;
+
     public void scanDecisions(long afterSeq, Predicate<Decision> visitor) {
         if (scanAfter(Table.DECISION, afterSeq, Decision.parser(), visitor)) {
             BlockReader blocks = new BlockReader(view);
@@ -119,6 +123,34 @@ public record History(KeyValueView view) {
 
     public @Nullable Segment findSegment(ByteString attempt) {
         return new CommitReader(view).findSegment(attempt);
+    }
+
+    /**
+     * Returns a commit that came directly from {@code originId}, in {@code term}, from {@code firstSequence} on and with {@code arrivalMs}.
+     * The segment is the default instance if there is none, and absent if there are too many attempts to tell.
+     */
+    public Optional<Segment> findCommitByArrival(String originId, int term, long firstSequence, long arrivalMs) {
+        BlockReader blocks = new BlockReader(view);
+        Segment.Builder found = Segment.newBuilder();
+        int[] rowCount = {0};
+        boolean exhausted = view.scanAll(
+                Index.ATTEMPTS.createKey(originId, term, firstSequence),
+                Index.ATTEMPTS.createKey(originId, term, Long.MAX_VALUE),
+                IndexBucket.parser(),
+                bucket -> Index.ATTEMPTS.scanBucket(bucket.getRows(), row -> {
+                    if (row[Index.SEQ] < firstSequence) {
+                        return true;
+                    }
+                    ByteString record = blocks.readFrame(row[Index.POSITION]);
+                    LoggedHold hold = RecordCodec.decodeHoldRecord(record);
+                    if (hold.getAttempt().getArrivalMs() == arrivalMs
+                            && hold.getUpstreamDomain().equals(originId)) {
+                        found.mergeFrom(
+                                Projections.decodeSegment(record, blocks.readFrame(row[Index.COMMIT_POSITION])));
+                    }
+                    return !found.hasHold() && ++rowCount[0] < MAX_SEARCHED_ATTEMPT_COUNT;
+                }));
+        return exhausted || found.hasHold() ? Optional.of(found.build()) : Optional.empty();
     }
 
     /** Returns the unresolved holds. */

@@ -5,12 +5,16 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The neighbours that have a session with this leader, and those whose evidence it has examined. */
-public final class NeighbourSessions {
+public final class SessionTable {
     private final Set<String> connectedIds = new TreeSet<>();
     private final Set<String> heardIds = new TreeSet<>();
 
     public List<String> listConnected() {
         return List.copyOf(connectedIds);
+    }
+
+    public boolean isConnected(String neighbourId) {
+        return connectedIds.contains(neighbourId);
     }
 
     void setConnected(String neighbourId, boolean connected) {

@@ -1,0 +1,189 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.signalling.Participant;
+import io.bwbroker.core.signalling.SignalFilter;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Signal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Decides which signals may pass while the domain has or may have lost data, and settles the attempts that it does not know. */
+final class RecoverySignalFilter implements SignalFilter {
+    /** How long after a neighbour's first inquiry an origin without evidence of a loss traces, before it presumes aborts. */
+    private static final long PRECAUTIONARY_TRACE_PERIOD_MS = 3000;
+
+    private final BorderRecords records;
+    private final RecordAdopter adopter;
+    private final DomainRecovery recovery;
+    private final RollbackDetector detector;
+    private final CallGuard calls;
+    private final CommitTracer tracer;
+    private final SiblingSearch siblings;
+    private final SessionTable sessions;
+    private final LeaderLog log;
+    private final BrokerEnvironment environment;
+    private final Participant participant;
+    private final RecoveredGroups groups;
+    private final Map<String, Long> firstInquiryTimesMs = new HashMap<>();
+
+    RecoverySignalFilter(
+            BorderRecords records,
+            RecordAdopter adopter,
+            DomainRecovery recovery,
+            RollbackDetector detector,
+            CallGuard calls,
+            CommitTracer tracer,
+            SiblingSearch siblings,
+            SessionTable sessions) {
+        this.sessions = sessions;
+        this.records = records;
+        this.adopter = adopter;
+        this.recovery = recovery;
+        this.detector = detector;
+        this.calls = calls;
+        this.tracer = tracer;
+        this.siblings = siblings;
+        log = adopter.log();
+        environment = adopter.environment();
+        participant = adopter.participant();
+        groups = adopter.groups();
+    }
+
+    @Override
+    public boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active) {
+        return switch (signal.type()) {
+            case HOLD, PROBE, QUOTE -> interceptAdmission(local);
+            case COMMIT -> active ? mayLackReplacedRelease(local) : interceptCommit(local, signal.toMessage());
+            case INQUIRE -> local.isOrigin() && !active && interceptPresumption(local);
+            case RECOVER -> !local.isOrigin() && !active && interceptPresumption(local);
+            case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
+            // The scan may bring the time at which the lost state has released, or a replacement that adds to the
+            // credit.
+            case RELEASE -> recovery.isCollecting() || recovery.awaitsFirstScan(local.getUpstreamDomain());
+            default -> false;
+        };
+    }
+
+    private boolean interceptAdmission(LocalAttempt local) {
+        if (recovery.isSuspended() || calls.getGate().isClosed()) {
+            Signal answer = Signal.newBuilder()
+                    .setType(Signal.Type.UNREACHABLE)
+                    .setAttempt(local.key())
+                    .setRefusal(local.createRefusal(Refusal.Reason.UNREACHABLE, calls.describeSuspension()))
+                    .build();
+            environment.sendSignal(local.getUpstreamDomain(), answer);
+            return true;
+        }
+        return false;
+    }
+
+    private boolean mayLackReplacedRelease(LocalAttempt local) {
+        return local.hasContext()
+                && adopter.replacements().mayLackRelease(local.context(), recovery.listUnscannedNeighbours());
+    }
+
+    /** A vote leaves a hold or a segment, so a {@code COMMIT} without either is evidence too. */
+    private boolean interceptCommit(LocalAttempt local, Signal signal) {
+        if (log.findSegment(local.key()) != null) {
+            return false;
+        }
+        BorderRecord record = BorderRecord.newBuilder()
+                .setAttempt(local.key())
+                .addAllOffers(signal.getOffersList())
+                .build();
+        detector.examineRecord(local.getUpstreamDomain(), records.verifyRecord(record, local.getUpstreamDomain()));
+        return true;
+    }
+
+    /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
+    private boolean interceptPresumption(LocalAttempt local) {
+        if (log.findSegment(local.key()) != null) {
+            return false;
+        }
+        if (calls.getGate().isClosed()) {
+            return true;
+        }
+        if (needsTrace(local) || (local.isOrigin() && isEarlyInquiry(local.getDownstreamDomain()))) {
+            tracer.startTrace(local);
+            return true;
+        }
+        return false;
+    }
+
+    /** The only evidence of a rollback may lie beyond the neighbour. A domain that is down must not keep the hold for long. */
+    private boolean isEarlyInquiry(String neighbourId) {
+        long nowMs = environment.getMonotonicMs();
+        return nowMs - firstInquiryTimesMs.computeIfAbsent(neighbourId, _ -> nowMs) < PRECAUTIONARY_TRACE_PERIOD_MS;
+    }
+
+    /** An attempt of a later term shows that this leader is deposed, or that its domain has lost that term. */
+    private boolean needsTrace(LocalAttempt local) {
+        return recovery.isPending(local.getDownstreamDomain())
+                || (local.isOrigin() && local.attempt().getTerm() > log.getTerm());
+    }
+
+    void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
+        if (local.isOrigin()) {
+            CommitReceipt receipt = recovery.isPending(local.getDownstreamDomain())
+                    ? records.sealer().openHold(local.key(), originReceipt)
+                    : null;
+            if (receipt == null || !(groups.requestVotes(local, receipt) || mayFindSibling(local, receipt))) {
+                abortUnknownAttempt(local);
+            }
+        } else if (needsTrace(local) && participant.findHold(local) == null && local.isCanonical()) {
+            participant.answerRecover(local);
+        }
+    }
+
+    /** Returns whether a neighbour may yet return a committed sibling of the held member with {@code receipt}. */
+    private boolean mayFindSibling(LocalAttempt local, CommitReceipt receipt) {
+        List<String> firstHops = receipt.getGroup().getFirstHopsList();
+        boolean found = false;
+        for (String neighbourId : recovery.isSuspended() ? recovery.getNeighbours() : Set.<String>of()) {
+            boolean awaited = recovery.awaitsFirstScan(neighbourId)
+                    && (firstHops.isEmpty() || firstHops.contains(neighbourId) || sessions.isConnected(neighbourId));
+            if (awaited && !sessions.isConnected(neighbourId)) {
+                firstInquiryTimesMs.remove(neighbourId);
+            }
+            // The traces of a neighbour's inquiries bring the commits that only a later domain has.
+            found |= isEarlyInquiry(neighbourId)
+                    || (awaited && siblings.mayHaveSibling(neighbourId, local, receipt.getGroup()));
+        }
+        return found;
+    }
+
+    private boolean interceptVote(LocalAttempt local, Signal signal) {
+        boolean awaited = groups.awaitsVotes(local);
+        if (awaited && !groups.commitMember(local, signal)) {
+            abortUnknownAttempt(local);
+        }
+        return awaited;
+    }
+
+    private void abortUnknownAttempt(LocalAttempt local) {
+        log.getOpenEntry().runWhenDurable(() -> participant.abortUnknownAttempt(local));
+    }
+
+    /** The receipt shows that this domain has committed its hold once, and that a failover has lost the record. */
+    void onCommittedAttempt(String neighbourId, BorderRecord borderRecord) {
+        VerifiedRecord record = records.verifyRecord(borderRecord, neighbourId);
+        if (record == null || !neighbourId.equals(record.local().getDownstreamDomain())) {
+            return;
+        }
+        if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
+            detector.examineRecord(neighbourId, record);
+        } else {
+            adopter.adoptRecord(record, recovery.listUnscannedNeighbours());
+            tracer.reportCommit(record.local());
+        }
+    }
+}

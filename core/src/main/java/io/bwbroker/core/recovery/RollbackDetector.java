@@ -1,0 +1,156 @@
+package io.bwbroker.core.recovery;
+
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.RecentSegments;
+import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.Evidence;
+import io.bwbroker.proto.LogCounters;
+import io.bwbroker.proto.Segment;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges evidence with the neighbours, and suspends the domain when one returns its signature on something that it does not know. */
+final class RollbackDetector {
+    /** Fits a frame, whatever another neighbour has put into the attempts. */
+    private static final int MAX_EVIDENCE_BYTES = 192 << 10;
+
+    private final DomainState state;
+    private final BorderChannel channel;
+    private final BorderRecords records;
+    private final SessionTable sessions;
+    private final PositionExchange positions;
+    private final StartupGate gate;
+    private final DomainRecovery recovery;
+    private final RecordAdopter adopter;
+    private final Runnable gateListener;
+    private final Runnable rollbackListener;
+    /** Whether a neighbour that lacks nothing has sent evidence that shows no loss. */
+    private boolean vouched;
+
+    RollbackDetector(
+            DomainState state,
+            BorderChannel channel,
+            BorderRecords records,
+            SessionTable sessions,
+            PositionExchange positions,
+            StartupGate gate,
+            DomainRecovery recovery,
+            RecordAdopter adopter,
+            Runnable gateListener,
+            Runnable rollbackListener) {
+        this.state = state;
+        this.channel = channel;
+        this.records = records;
+        this.sessions = sessions;
+        this.positions = positions;
+        this.gate = gate;
+        this.recovery = recovery;
+        this.adopter = adopter;
+        this.gateListener = gateListener;
+        this.rollbackListener = rollbackListener;
+    }
+
+    void sendEvidence(String neighbourId) {
+        Evidence.Builder evidence = Evidence.newBuilder()
+                .setIncomplete(recovery.isCollecting())
+                .setSignedPosition(positions.getStoredPosition(neighbourId));
+        int freeBytes = MAX_EVIDENCE_BYTES;
+        for (Segment segment : state.getRecentSegments().listSegments(neighbourId)) {
+            BorderRecord record = records.createRecord(segment, neighbourId);
+            if (record.getSerializedSize() <= freeBytes) {
+                freeBytes -= record.getSerializedSize();
+                evidence.addRecords(record);
+            }
+        }
+        channel.sendMessage(neighbourId, BorderMessage.newBuilder().setEvidence(evidence));
+    }
+
+    void onEvidence(String neighbourId, Evidence evidence) {
+        if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
+            return;
+        }
+        for (int i = 0; i < Math.min(evidence.getRecordsCount(), RecentSegments.MAX_SEGMENT_COUNT); i++) {
+            if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
+                return;
+            }
+        }
+        positions.onEvidenceExamined(neighbourId);
+        vouched |= !evidence.getIncomplete();
+        openGateIfVouched();
+    }
+
+    /** The evidence of an open session is on its way. Neighbours that all recover wait for this domain, and leave nobody to ask. */
+    void openGateIfVouched() {
+        if (gate.isClosed()
+                && sessions.listHeard().containsAll(vouched ? sessions.listConnected() : recovery.getNeighbours())) {
+            openGate();
+        }
+    }
+
+    void openGate() {
+        gate.setClosed(false);
+        gateListener.run();
+    }
+
+    /** Returns true if {@code position} proves a rollback, after which this instance is no longer used. */
+    private boolean examinePosition(String neighbourId, LogCounters position) {
+        PositionExchange.Loss loss = positions.findLoss(position);
+        long lostConfigVersion = loss == PositionExchange.Loss.CONFIGURATION ? position.getConfigVersion() : 0;
+        // A position from before the last recovery is news only once, so a neighbour cannot suspend the domain
+        // repeatedly.
+        boolean newLoss = loss != PositionExchange.Loss.NONE
+                && position.getEpoch() >= state.getHeader().getIncarnation();
+        boolean newConfigLoss = recovery.isPending(neighbourId)
+                && lostConfigVersion > state.getHeader().getRecovery().getLostConfigVersion();
+        if (!newLoss && !newConfigLoss) {
+            return false;
+        }
+        if (lostConfigVersion > 0) {
+            channel.environment()
+                    .logEvent(
+                            "configuration_lost",
+                            "",
+                            neighbourId + " has seen later changes; repeat them, then run `carrier resume`");
+        }
+        if (!newLoss && recovery.isSuspended()) {
+            recovery.recordLostConfig(lostConfigVersion);
+            return false;
+        }
+        // The lost epoch is in the future if the clocks were set back.
+        positions.startEpoch(position.getEpoch() + 1);
+        restartSuspended(neighbourId, "", "log position", lostConfigVersion);
+        return true;
+    }
+
+    /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */
+    boolean examineRecord(String neighbourId, @Nullable VerifiedRecord record) {
+        if (record == null || recovery.isPending(neighbourId) || !adopter.provesLoss(record, neighbourId)) {
+            return false;
+        }
+        // A neighbour could otherwise suspend the domain again and again with votes that an earlier loss has left it.
+        long suspendedUntilMs = state.getHeader().getSuspendedUntilMs();
+        if (record.getTimeMs() < suspendedUntilMs
+                && suspendedUntilMs <= channel.environment().getDomainTimeMs()) {
+            recovery.rescanNeighbour(neighbourId);
+            return false;
+        }
+        restartSuspended(
+                neighbourId,
+                record.local().getReservationId(),
+                "record of the attempt " + record.local().getAttemptId(),
+                0);
+        return true;
+    }
+
+    private void restartSuspended(String neighbourId, String reservationId, String subject, long lostConfigVersion) {
+        channel.environment()
+                .logEvent(
+                        "rollback_detected",
+                        reservationId,
+                        neighbourId + " has this domain's signature on a lost " + subject);
+        adopter.participant().dropUnansweredHolds();
+        recovery.suspendAdmission(lostConfigVersion);
+        positions.onEvidenceExamined(neighbourId);
+        rollbackListener.run();
+    }
+}
