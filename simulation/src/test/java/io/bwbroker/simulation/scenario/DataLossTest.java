@@ -319,6 +319,33 @@ class DataLossTest {
                 .isTrue();
     }
 
+    /** The replacement waits for the scan of d2 while the origin repeats the release of the old reservation. */
+    @Test
+    void releaseDoesNotOvertakeRecoveredReplacement() {
+        scenario.reserve("old", 1_000);
+        Snapshot backup = scenario.createSnapshot("d1");
+        scenario.dropSignals("d0", "d1", Signal.Type.RELEASE);
+        scenario.await(scenario.checker.reserve(
+                        "d0",
+                        "new",
+                        ReservationRequest.newBuilder()
+                                .setReplaces("old")
+                                .setMbps(2_000)
+                                .build()))
+                .getValue();
+        scenario.stop("d2");
+        scenario.restore("d1", backup);
+        scenario.deliverAllSignals();
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+
+        scenario.startAndResume("d2", "d1");
+        scenario.finish();
+
+        assertThat(scenario.reserve("old", 1_000).getValue().getHopsList())
+                .allMatch(hop -> hop.getCreditMicros() == hop.getChargeMicros());
+    }
+
     @Test
     void scanResumesAfterFailover() {
         int feedCount = 2_000;
