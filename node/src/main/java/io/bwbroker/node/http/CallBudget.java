@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the limit of unanswered calls between callers. A caller may hold a multiple of the weight that is still free,
- * so the next caller always finds room.
+ * so the next caller is always admitted.
  */
 final class CallBudget {
     /** The share of one call. {@code caller} is a customer ID, empty for operators, or {@link #UNKNOWN_CALLER}. */
@@ -31,7 +31,7 @@ final class CallBudget {
                 1 + exchange.getRequestBytes() / BYTES_PER_WEIGHT);
     }
 
-    boolean hasRoom(String caller, boolean lowPriority) {
+    boolean hasCapacity(String caller, boolean lowPriority) {
         return weights.count(caller) < (lowPriority ? 1 : FREE_WEIGHT_MULTIPLE) * (maxWeight - weights.size());
     }
 

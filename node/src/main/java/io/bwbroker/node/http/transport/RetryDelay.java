@@ -29,7 +29,7 @@ final class RetryDelay {
         servedCount++;
     }
 
-    /** Returns the delay of a shed request in seconds, from 1 to 30. */
+    /** Returns the delay of a shed request in seconds, from 1 to 10. */
     int countShedRequest(long nowMs) {
         advanceWindow(nowMs);
         double slotMs = 1_000.0 / (2 * Math.max(Math.max(MIN_SERVED_PER_S, servedCount), peakServedPerS));
