@@ -27,6 +27,7 @@ def assert_promises(cluster: Cluster) -> None:
     """Keeps the cluster's logs and data if the assertion fails."""
     cluster.keep_directory = True
     complete_record(cluster)
+    cluster.record.stopped_domain_ids.update(node.domain.id for node in cluster.nodes if node.was_signalled)
     violations = find_violations(cluster.record) + find_change_violations(cluster.record)
     assert not violations, "\n".join([f"{len(violations)} violations in {cluster.work_directory}", *violations[:10]])
     cluster.keep_directory = False
@@ -128,7 +129,6 @@ class FaultTestCase(unittest.TestCase):
     def run_workload(self) -> Iterator[None]:
         """The body of the `with` statement injects faults and ends them."""
         record = self.cluster.record
-        record.stopped_domain_ids.update(self.cluster.domains)
         self.cluster.keep_directory = True
         with self.workload.run_clients():
             self.workload.wait_for_confirmations(40)

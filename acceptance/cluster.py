@@ -51,6 +51,7 @@ def reserve_port_block(resources: ExitStack) -> range:
 
 class Node:
     def __init__(self, manifest: Json, domain: DomainClient, cluster_directory: Path) -> None:
+        self.was_signalled = False
         self.id: str = manifest["id"]
         self.host: str = manifest["host"]
         self.url: str = manifest["url"]
@@ -74,6 +75,7 @@ class Node:
         """Waits for the exit after SIGKILL and SIGTERM."""
         pid = self.find_pid()
         assert pid, f"node={self.id} is not running"
+        self.was_signalled = True
         descriptor = os.pidfd_open(pid)
         try:
             signal.pidfd_send_signal(descriptor, signal_number)

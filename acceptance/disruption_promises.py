@@ -21,7 +21,7 @@ def check_reports(record: Record) -> Iterator[str]:
         if reroute["refusal"]["reason"] not in ("timeout", "unreachable")
     }
     for reservation_id, reservation in record.reservations.items():
-        if is_in_progress(reservation):
+        if is_in_progress(record, reservation):
             yield f"{reservation_id} is in progress"
         if reservation.get("state") in LIVE_STATES:
             outages = [outage for outage in record.outages if outage.affects(reservation)]

@@ -23,6 +23,7 @@ def partition_nodes(cluster: Cluster, senders: list[Node], receivers: list[Node]
 
     Other clusters on the machine use the same addresses, so each rule also matches this cluster's ports.
     """
+    cluster.record.stopped_domain_ids.update(node.domain.id for node in senders + receivers)
     table = f"bwbroker_acceptance_{uuid.uuid4().hex}"
     sides = ["{" + ", ".join(node.host for node in nodes) + "}" for nodes in (senders, receivers)]
     rules = [

@@ -60,7 +60,7 @@ def complete_record(cluster: Cluster) -> None:
 
     def poll_reservations() -> bool:
         read_reservations(cluster)
-        return not any(is_in_progress(reservation) for reservation in record.reservations.values())
+        return not any(is_in_progress(record, reservation) for reservation in record.reservations.values())
 
     wait_until("no reservation is pending or releasing", poll_reservations, timeout_s=30)
     for domain in cluster.domains.values():

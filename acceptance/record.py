@@ -61,6 +61,7 @@ class Record:
     """By reservation ID."""
     stopped_domain_ids: set[str] = field(default_factory=set)
     """The domains that may have been unreachable."""
+    has_write_off: bool = False
     reachable_since_s: float = 0
     """When every domain had answered again after the last fault."""
     reservations: dict[str, Json] = field(default_factory=dict)
@@ -71,6 +72,6 @@ class Record:
     """The wall clock after the final listings were read."""
 
 
-def is_in_progress(reservation: Json) -> bool:
-    is_pending = reservation["outcome"] == "pending" and not reservation.get("written_off")
+def is_in_progress(record: Record, reservation: Json) -> bool:
+    is_pending = reservation["outcome"] == "pending" and not (record.has_write_off and reservation.get("written_off"))
     return is_pending or reservation.get("state") == "releasing"

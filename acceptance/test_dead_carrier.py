@@ -48,7 +48,6 @@ class ChangeAroundDeadCarrierTest(DeadCarrierTestCase):
         replaced = self.assert_confirmed(path=DEAD_PATH)
         rerouted = self.assert_confirmed(offset_s=5 * HOUR_S, path=DEAD_PATH)
         other_ids = self.list_request_ids("z", "allocations") - {replaced["request_id"], rerouted["request_id"]}
-        self.cluster.record.stopped_domain_ids.add("dead")
         signal_nodes(self.cluster.list_nodes("dead"), SIGKILL)
         try:
             self.assert_call(201, "PUT", "new", {"replaces": replaced["request_id"], "path": LIVE_PATH})

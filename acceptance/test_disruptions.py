@@ -188,6 +188,7 @@ class WriteOffTest(DisruptionTestCase):
             self.assert_problem(call_operator(b, "DELETE", path), 409)
 
         self.cluster.record.termination_sent_s[feed["reservation_id"]] = time.monotonic()
+        self.cluster.record.has_write_off = True
         answer = self.assert_status(call_operator(b, "POST", "write-offs", write_off), 200)
         self.assertEqual((answer["hold_count"], answer["allocation_count"]), (1, 1))
         wait_until("z is free", lambda: not z.read_listing("holds") + z.read_listing("allocations"))

@@ -70,3 +70,12 @@ A sweep's cursor is not logged. Its rows are the durable record of what remains,
 turns. Queueing them at the origin would still need about seven rounds each, or 20 s by estimate. Now a group that meets an older one holds nothing, and
 probes its members with the planned load of the earlier ones. All groups do that at once. In simulation, with 0.5 ms a hop and 5 ms a replication
 round, the last answer comes after 57 to 128 ms. A group with replacements plans no loads, and an `afa51d9` domain ignores them; both then fall back on holding.
+
+## 201 and then 410
+
+The independent check restored an origin, killed a transit carrier and wrote it off: 3,241 confirmed requests got 410, because a recovered
+reservation is `COMMITTING` until its path answers again. `5b8e880` counts such a commit as confirmed and terminates it.
+
+The same check got 410 after 201 without a restore, by killing the origin's leader at the moment of the answer and the carrier right after. The new leader's
+state is then that of a commit which never arrived. Answering 201 would break the second promise whenever a carrier and the leader die during a commit. Waiting
+for the completion record would add a third replication round to every setup. So it stays 410, and `docs/guarantees.md` states the limit.

@@ -66,8 +66,8 @@ final class GroupSetup {
         private final Slot slot;
         private final AttemptContext attemptContext;
         private boolean siblingsCanMove;
-        /** Set if the refusal of a quote has excluded a route that lenders might make room on. */
-        private boolean lendersCanHelp;
+        /** Set if the refusal of a quote has excluded a route that replaced reservations might free capacity on. */
+        private boolean replacedLoadCanHelp;
 
         MemberSetup(Slot slot, RouteSearch search) {
             super(
@@ -87,13 +87,15 @@ final class GroupSetup {
         }
 
         @Override
-        LocalAttempt addLenders(LocalAttempt attempt) {
+        LocalAttempt addReplacedAttempts(LocalAttempt attempt) {
             LocalAttempt local = firstHops.addToAttempt(attempt);
             if (!slot.sequential) {
                 return local;
             }
-            // A replacement adds less than its own load, so a dry run with lenders errs toward holding.
-            return dryRun && lenders.isEmpty() ? addPlannedLoads(local) : lenders.addLenders(local);
+            // A replacement adds less than its own load, so a dry run with replaced reservations errs toward holding.
+            return dryRun && replacedLoads.isEmpty()
+                    ? addPlannedLoads(local)
+                    : replacedLoads.addReplacedAttempts(local);
         }
 
         @Override
@@ -103,7 +105,7 @@ final class GroupSetup {
 
         @Override
         void observeRefusal(Refusal refusal) {
-            lendersCanHelp |= needsLenders(refusal);
+            replacedLoadCanHelp |= needsReplacedLoad(refusal);
             siblingsCanMove |= refusal.getRule().equals(Limits.GROUP_RULE)
                     && slots.stream().anyMatch(sibling -> canAvoidLink(sibling, refusal.getLink()));
         }
@@ -114,7 +116,7 @@ final class GroupSetup {
                     || signal.getType() == Signal.Type.BUSY
                     || (signal.getType() == Signal.Type.OVERLOADED && !signal.getMayWait());
             if (isDryRun()
-                    || !(contended || needsLenders(signal.getRefusal()))
+                    || !(contended || needsReplacedLoad(signal.getRefusal()))
                     || (slot.sequential && mayWait(signal))) {
                 super.onAttemptSignal(signal);
             } else if (slot.sequential) {
@@ -130,7 +132,7 @@ final class GroupSetup {
             slot.setup = null;
             slot.local = vote.local();
             slot.member.vote = vote;
-            lenders.recordHold(vote.local());
+            replacedLoads.recordHold(vote.local());
             countVote();
             advance();
         }
@@ -156,7 +158,7 @@ final class GroupSetup {
 
         @Override
         void finishRefused(Reservation refused, boolean byOrigin) {
-            if (lendersCanHelp) {
+            if (replacedLoadCanHelp) {
                 retrySequentially();
             } else if (siblingsCanMove
                     && refused.getRefusal().getReason() == Refusal.Reason.CAPACITY
@@ -174,10 +176,10 @@ final class GroupSetup {
                     && (voteCount == 0 || coordinator.getMonotonicMs() - lastVoteMs < Limits.DEADLINE_MS);
         }
 
-        private boolean needsLenders(Refusal refusal) {
+        private boolean needsReplacedLoad(Refusal refusal) {
             return !slot.sequential
                     && refusal.getReason() == Refusal.Reason.CAPACITY
-                    && lenders.hasLenderOnLink(reservation, refusal.getLink());
+                    && replacedLoads.hasLoadOnLink(reservation, refusal.getLink());
         }
 
         private void retrySequentially() {
@@ -203,7 +205,7 @@ final class GroupSetup {
     /** In the order in which they are held. */
     private final List<Slot> slots = new ArrayList<>();
 
-    private final GroupLenders lenders;
+    private final ReplacedLoads replacedLoads;
     private final Diversity diversity;
     private final GroupFirstHops firstHops;
     /** Shared by the members, so the progress of one counts for all. */
@@ -237,7 +239,7 @@ final class GroupSetup {
         List<Reservation> reservations =
                 slots.stream().map(slot -> slot.member.reservation).toList();
         this.firstHops = new GroupFirstHops(coordinator, reservations);
-        this.lenders = new GroupLenders(coordinator, reservations);
+        this.replacedLoads = new ReplacedLoads(coordinator, reservations);
         this.diversity = new Diversity(coordinator.getFeeds(), reservations, releasedIds);
         for (Slot slot : slots) {
             for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
@@ -271,7 +273,7 @@ final class GroupSetup {
     void abortHolds() {
         roundCount++;
         voteCount = 0;
-        lenders.clearHolds();
+        replacedLoads.clearHolds();
         for (Slot slot : slots) {
             if (slot.setup != null) {
                 slot.setup.cancel();
@@ -357,12 +359,12 @@ final class GroupSetup {
 
     /** Returns {@code local} with the planned loads on its links, as far as its context can take them. */
     private LocalAttempt addPlannedLoads(LocalAttempt local) {
-        List<String> links = GroupLenders.createLoad(local.attempt()).getLinksList();
+        List<String> links = ReplacedLoads.createLoad(local.attempt()).getLinksList();
         AttemptContext.Builder context = local.context().toBuilder();
-        int byteCount = local.context().getSerializedSize() + GroupLenders.LENGTH_PREFIX_BYTES;
+        int byteCount = local.context().getSerializedSize() + ReplacedLoads.LENGTH_PREFIX_BYTES;
         for (Slot slot : slots) {
             if (slot.planned) {
-                Allocation sibling = GroupLenders.createLoad(
+                Allocation sibling = ReplacedLoads.createLoad(
                         Objects.requireNonNull(slot.local).attempt());
                 PlannedLoad load = PlannedLoad.newBuilder()
                         .addAllLinks(sibling.getLinksList().stream()

@@ -117,7 +117,7 @@ abstract class Negotiation extends Operation {
     }
 
     /** Returns {@code local} with the reservations that other members of its group replace. */
-    LocalAttempt addLenders(LocalAttempt local) {
+    LocalAttempt addReplacedAttempts(LocalAttempt local) {
         return local;
     }
 
@@ -228,7 +228,7 @@ abstract class Negotiation extends Operation {
                                         !reservation.getOriginalRequestId().isEmpty())
                                 .build());
         coordinator.registerAttempt(local, this);
-        return addLenders(local);
+        return addReplacedAttempts(local);
     }
 
     /** Routes around {@code refusal} if it can. Otherwise the request is refused, but only if the refusal is recorded. */

@@ -390,7 +390,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return member.getFeedId().isEmpty() && member.getRequest().hasDiverseFrom();
     }
 
-    /** Returns the feed of {@code member}, if it has room for another reservation. */
+    /** Returns the feed of {@code member}, if it has capacity for another reservation. */
     private FeedState getGrowingFeed(String field, Reservation member) {
         feeds.checkIndexed();
         if (member.getNeverConfirmed()) {

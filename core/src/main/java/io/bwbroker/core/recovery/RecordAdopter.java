@@ -116,7 +116,7 @@ record RecordAdopter(
         Segment segment = existing != null
                 ? existing
                 : Segment.newBuilder()
-                        .setHold(Projections.removeBorrowing(adoption.getHold()))
+                        .setHold(Projections.removeOverlaps(adoption.getHold()))
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllCommitReceipts(record.commitReceipts())
                         .build();

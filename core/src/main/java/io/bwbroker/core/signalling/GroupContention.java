@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies the holds in the way of a group's member. Its siblings never go away, and an older request must not be waited for. */
 record GroupContention(DomainState state, LocalAttempt local, Verdict.Admissible verdict) {
-    /** Returns the refusal if committed reservations and the siblings alone leave no room, or null. */
+    /** Returns the refusal if committed reservations and the siblings alone leave no capacity, or null. */
     @Nullable
     Refusal findRefusal() {
         List<Allocation> ignored = listForeignHolds(_ -> true);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  */
 class ScalingBenchmark {
     private enum Workload {
-        /** Every first route has room, so each comes from the origin's precomputed tree. */
+        /** Every first route has capacity, so each comes from the origin's precomputed tree. */
         DIRECT,
         /** One link in ten is full, and each refusal costs a search of the directory. */
         CRANKBACK,

@@ -236,7 +236,7 @@ public final class DomainModel {
                             || hasOutage(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
                             || computeUncommittedMbps(refusal.getLink(), attempt.getStartS(), attempt.getEndS())
                                     < attempt.getMbps(),
-                    "%s refuses for capacity although committed reservations leave room for %s",
+                    "%s refuses for capacity although committed reservations leave capacity for %s",
                     id,
                     attempt);
         }
@@ -353,7 +353,7 @@ public final class DomainModel {
         return overlappingHolds.values().stream().filter(hold -> allocations.containsValue(hold.getAllocation()));
     }
 
-    /** The load that a hold has borrowed counts once, so it is subtracted while its lender is allocated. */
+    /** The load that a hold shares counts once, so it is subtracted while its replaced reservation is allocated. */
     private Stream<Allocation> listLoad(Hold hold) {
         return Stream.concat(
                 Stream.of(hold.getAllocation()),
@@ -363,25 +363,25 @@ public final class DomainModel {
                         .map(load -> load.toBuilder().setMbps(-load.getMbps()).build()));
     }
 
-    /** A hold borrows only from the allocations that it names, at most its own load, and no load that is already lent. */
+    /** A hold shares load only with the allocations that it names, at most its own load, and no load that is already shared. */
     private void checkOverlaps(Hold hold) {
         checkCovers(hold.getAllocation(), hold.getOverlapsList().stream());
         for (Overlap overlap : hold.getOverlapsList()) {
-            ByteString lenderKey = overlap.getAttempt();
+            ByteString replacedKey = overlap.getAttempt();
             verify(
-                    findReplaced(lenderKey) != null
-                            && (hold.getContext().getReplacedAttempt().equals(lenderKey)
+                    findReplaced(replacedKey) != null
+                            && (hold.getContext().getReplacedAttempt().equals(replacedKey)
                                     || hold.getContext().getSiblings().getReplacedAllocationsList().stream()
-                                            .anyMatch(lender ->
-                                                    lender.getAttempt().equals(lenderKey))),
+                                            .anyMatch(replacedAttempt ->
+                                                    replacedAttempt.getAttempt().equals(replacedKey))),
                     "%s has no right to the overlaps of %s",
                     id,
                     hold);
             checkCovers(
-                    findReplaced(lenderKey),
+                    findReplaced(replacedKey),
                     Stream.concat(holds.values().stream(), streamCommittedOverlappingHolds())
                             .flatMap(other -> other.getOverlapsList().stream())
-                            .filter(other -> other.getAttempt().equals(lenderKey)));
+                            .filter(other -> other.getAttempt().equals(replacedKey)));
         }
     }
 
@@ -401,7 +401,7 @@ public final class DomainModel {
                             && allocation.getStartS() <= load.getStartS()
                             && load.getEndS() <= allocation.getEndS()
                             && sumMbps <= allocation.getMbps(),
-                    "the borrowed loads %s exceed %s",
+                    "the shared loads %s exceed %s",
                     loads,
                     allocation);
         }

@@ -179,6 +179,7 @@ public final class FederationModel implements Observer {
     }
 
     boolean isHonest(Reservation reservation) {
+        verify(!reservation.getNeverConfirmed() || !writtenOffIds.isEmpty(), "no write-off has caused %s", reservation);
         return !reservation.getNeverConfirmed()
                 && reservation.getHopsList().stream().allMatch(hop -> isHonest(hop.getDomain()));
     }

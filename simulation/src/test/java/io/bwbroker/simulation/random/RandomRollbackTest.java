@@ -155,7 +155,8 @@ class RandomRollbackTest {
             releases.forEach(request -> checker.release(request.originId, request.id));
             terminations.forEach(Runnable::run);
             if (domain.getLeader().getBroker().getLocalView().getCounts().hasRecovery()) {
-                // So is a replacement, and the room that it had freed may have been sold. Its client releases the old
+                // So is a replacement, and the capacity that it had freed may have been sold. Its client releases the
+                // old
                 // one.
                 streamRequests()
                         .filter(request -> request.originId.equals(domain.getId())
@@ -254,7 +255,7 @@ class RandomRollbackTest {
             }
         }
 
-        /** Some members replace reservations of the origin, and so can borrow each other's room. */
+        /** Some members replace reservations of the origin, and so can borrow each other's capacity. */
         private void startGroup(String originId) {
             List<Request> olds = new ArrayList<>(streamRequests()
                     .filter(request -> request.originId.equals(originId) && checker.wasConfirmed(originId, request.id))

@@ -97,7 +97,7 @@ final class RandomWorkload {
 
     /**
      * Returns a group that changes the confirmed reservations of one origin, or null if no origin has two. Many members take the
-     * bandwidth and the interval of a sibling's old reservation, so they need its room.
+     * bandwidth and the interval of a sibling's old reservation, so they need its capacity.
      */
     private GroupCall createRevision() {
         DomainModel origin = model.getDomains().stream()

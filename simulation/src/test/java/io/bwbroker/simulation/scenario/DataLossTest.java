@@ -229,7 +229,7 @@ class DataLossTest {
         scenario.finish();
     }
 
-    /** The release that makes room for the record of d2 is with d0. */
+    /** The release that makes capacity for the record of d2 is with d0. */
     @Test
     void recordThatWaitsForAnotherIsNoConflict() {
         scenario.changeConfig(

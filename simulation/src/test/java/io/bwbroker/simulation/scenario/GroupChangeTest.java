@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Groups whose members need the room of reservations that their siblings replace. */
+/** Groups whose members need the capacity of reservations that their siblings replace. */
 class GroupChangeTest {
     private static final long START_S = Scheduler.EPOCH_MS / 1000 + 36_000;
 
@@ -57,7 +57,7 @@ class GroupChangeTest {
                 "new", createRequest(7_000, 0), createReplacement(0, 1_000, 0), createReplacement(1, 2_000, 0)));
     }
 
-    /** One context has no room for all 249 lenders. */
+    /** One context has no space for all 249 replaced reservations. */
     @Test
     void largestGroupShiftsBandwidth() {
         expectConfirmed(reserve(
@@ -117,7 +117,7 @@ class GroupChangeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"d0", "d1", "d2"})
-    void borrowedLoadSurvivesAFailoverBeforeTheDecision(String domainId) {
+    void sharedLoadSurvivesAFailoverBeforeTheDecision(String domainId) {
         expectConfirmed(reserve("old", createRequest(7_000, 0), createRequest(3_000, 0)));
         scenario.dropSignals(envelope -> envelope.signal().getType() == Signal.Type.HELD
                 && Envelope.parseAttempt(envelope.signal().getAttempt()).getMbps() == 7_000);
@@ -178,7 +178,7 @@ class GroupChangeTest {
     }
 
     @Test
-    void neighbourWithoutProofBorrowsNothing() {
+    void neighbourWithoutProofSharesNoLoad() {
         scenario = DishonestNeighbour.startScenario(BrokerOptions.DEFAULT);
         Reservation old = scenario.reserve("old", 6_000).getValue();
         scenario.deliver(

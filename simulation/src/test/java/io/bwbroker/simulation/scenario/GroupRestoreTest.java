@@ -120,10 +120,10 @@ class GroupRestoreTest {
         scenario.finish();
     }
 
-    /** The committed member has taken the room of the reservation that the other one replaces. */
+    /** The committed member has taken the capacity of the reservation that the other one replaces. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void replacesReservationThatHasLentItsRoom(boolean restored) {
+    void replacesReservationThatSharesItsLoad(boolean restored) {
         scenario.await(scenario.checker.reserve("d1", "old", createRequest("d3", 20_000)));
         requests.put(
                 "smaller",

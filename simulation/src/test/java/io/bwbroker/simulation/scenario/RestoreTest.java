@@ -264,7 +264,7 @@ class RestoreTest {
         scenario.finish();
     }
 
-    /** The replacement has taken the room of a release that never reached a neighbour. */
+    /** The replacement has taken the capacity of a release that never reached a neighbour. */
     @Test
     void showsReservationAsReplacedWhileItsReplacementConflicts() {
         limitAccessLink(8_000);

@@ -10,7 +10,7 @@ final class BlockWriter {
     /** A block ends with the frame that reaches this size. A lookup reads whole blocks. */
     static final int BLOCK_BYTES = 16 << 10;
 
-    /** Has room for a last frame of the usual size. */
+    /** Has capacity for a last frame of the usual size. */
     private static final int BUFFER_BYTES = BLOCK_BYTES + (1 << 10);
 
     private final KeyValueStore store;

@@ -72,14 +72,14 @@ public final class Projections {
         Hold hold = RecordCodec.decodeHoldRecord(holdRecord).toHold();
         CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
         return Segment.newBuilder()
-                .setHold(removeBorrowing(hold))
+                .setHold(removeOverlaps(hold))
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
                 .addAllCommitReceipts(commit.getReceiptsList())
                 .build();
     }
 
     /** These fields matter only until the commit. */
-    public static Hold removeBorrowing(Hold hold) {
+    public static Hold removeOverlaps(Hold hold) {
         return !hold.hasContext()
                 ? hold
                 : hold.toBuilder()

@@ -21,21 +21,21 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The reservations that a group replaces, whose load counts as free for all of its members. A context has no room for all of them,
- * so the origin repeats the domains' calculation of what each hold borrows, and names those that have load left to lend.
+ * The reservations that a group replaces, whose load counts as free for all of its members. A context has no space for all of them,
+ * so the origin repeats the domains' calculation of what each hold shares, and names those that have load left to share.
  */
-final class GroupLenders {
-    /** A domain's result differs from the origin's while it has holds of aborted attempts, so a few more lenders are named. */
+final class ReplacedLoads {
+    /** A domain's result differs from the origin's while it has holds of aborted attempts, so a few more replaced reservations are named. */
     private static final int MAX_SPARE_COUNT = 16;
-    /** The length prefix of {@code AttemptContext.siblings} grows with the lenders. */
+    /** The length prefix of {@code AttemptContext.siblings} grows with the replaced reservations. */
     static final int LENGTH_PREFIX_BYTES = 2;
 
-    /** {@code load} has all links of the path. {@code lentLoads} is what the held members have borrowed of it. */
-    private record Replaced(String successorId, Segment segment, Allocation load, List<Allocation> lentLoads) {}
+    /** {@code load} has all links of the path. {@code sharedLoads} is what the held members share of it. */
+    private record Replaced(String successorId, Segment segment, Allocation load, List<Allocation> sharedLoads) {}
 
     private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
 
-    GroupLenders(Coordinator coordinator, List<Reservation> members) {
+    ReplacedLoads(Coordinator coordinator, List<Reservation> members) {
         for (Reservation member : members) {
             Segment segment = member.getRequest().hasReplaces()
                     ? coordinator.getResolver().findReplacedSegment(member)
@@ -51,25 +51,25 @@ final class GroupLenders {
     }
 
     /** Returns whether another member replaces a reservation that occupies {@code linkId} during the interval of {@code member}. */
-    boolean hasLenderOnLink(Reservation member, String linkId) {
-        return streamLenders(member.getRequestId(), member.getStartS(), member.getEndS())
+    boolean hasLoadOnLink(Reservation member, String linkId) {
+        return streamReplaced(member.getRequestId(), member.getStartS(), member.getEndS())
                 .anyMatch(replaced -> replaced.load.getLinksList().contains(linkId));
     }
 
-    /** Returns {@code local} with as many lenders as it needs and its context has room for. */
-    LocalAttempt addLenders(LocalAttempt local) {
+    /** Returns {@code local} with as many replaced reservations as it needs and its context has space for. */
+    LocalAttempt addReplacedAttempts(LocalAttempt local) {
         Allocation load = createLoad(local.attempt());
         SharedLoads sharedLoads = new SharedLoads(load);
         Replaced own = replacedByAttempt.get(local.context().getReplacedAttempt());
         if (own != null) {
-            sharedLoads.shareLoads(own.load, own.lentLoads);
+            sharedLoads.shareLoads(own.load, own.sharedLoads);
         }
         List<Replaced> needed = new ArrayList<>();
         List<Replaced> spare = new ArrayList<>();
-        streamLenders(local.attempt().getRequestId(), load.getStartS(), load.getEndS())
+        streamReplaced(local.attempt().getRequestId(), load.getStartS(), load.getEndS())
                 .filter(replaced -> !Collections.disjoint(replaced.load.getLinksList(), load.getLinksList()))
                 .forEach(replaced -> (sharedLoads
-                                        .shareLoads(replaced.load, replaced.lentLoads)
+                                        .shareLoads(replaced.load, replaced.sharedLoads)
                                         .isEmpty()
                                 ? spare
                                 : needed)
@@ -78,17 +78,19 @@ final class GroupLenders {
         int byteCount = local.context().getSerializedSize() + LENGTH_PREFIX_BYTES;
         for (Replaced replaced : Stream.concat(needed.stream(), spare.stream().limit(MAX_SPARE_COUNT))
                 .toList()) {
-            ReplacedAllocation lender = ReplacementProofs.createReplacedAllocation(replaced.segment, local.key());
-            byteCount += CodedOutputStream.computeMessageSize(Siblings.REPLACED_ALLOCATIONS_FIELD_NUMBER, lender);
+            ReplacedAllocation replacedAttempt =
+                    ReplacementProofs.createReplacedAllocation(replaced.segment, local.key());
+            byteCount +=
+                    CodedOutputStream.computeMessageSize(Siblings.REPLACED_ALLOCATIONS_FIELD_NUMBER, replacedAttempt);
             if (byteCount > SignalValidator.MAX_CONTEXT_BYTES) {
                 break;
             }
-            context.getSiblingsBuilder().addReplacedAllocations(lender);
+            context.getSiblingsBuilder().addReplacedAllocations(replacedAttempt);
         }
         return local.withContext(context.build());
     }
 
-    /** Records what {@code local}, for which every domain has voted, has borrowed. */
+    /** Records what {@code local}, for which every domain has voted, shares. */
     void recordHold(LocalAttempt local) {
         SharedLoads sharedLoads = new SharedLoads(createLoad(local.attempt()));
         Stream.concat(
@@ -97,7 +99,7 @@ final class GroupLenders {
                                 .map(ReplacedAllocation::getAttempt))
                 .flatMap(attempt -> Stream.ofNullable(replacedByAttempt.get(attempt)))
                 .forEach(replaced ->
-                        replaced.lentLoads.addAll(sharedLoads.shareLoads(replaced.load, replaced.lentLoads)));
+                        replaced.sharedLoads.addAll(sharedLoads.shareLoads(replaced.load, replaced.sharedLoads)));
     }
 
     boolean isEmpty() {
@@ -105,10 +107,10 @@ final class GroupLenders {
     }
 
     void clearHolds() {
-        replacedByAttempt.values().forEach(replaced -> replaced.lentLoads.clear());
+        replacedByAttempt.values().forEach(replaced -> replaced.sharedLoads.clear());
     }
 
-    private Stream<Replaced> streamLenders(String requestId, long startS, long endS) {
+    private Stream<Replaced> streamReplaced(String requestId, long startS, long endS) {
         return replacedByAttempt.values().stream()
                 .filter(replaced -> !replaced.successorId.equals(requestId)
                         && replaced.load.getStartS() < endS
