@@ -37,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,9 +61,10 @@ final class Node {
     private final PeerNetwork peers;
     private final NodeEnvironment environment;
     private final Broker broker;
-    private final Replica replica;
+    private final RaftReplica replica;
     private final ApiServer api;
     private final CountDownLatch closed = new CountDownLatch(1);
+    private long lastReadNanos = System.nanoTime();
     private boolean stopping;
     private boolean running = true;
 
@@ -162,6 +164,13 @@ final class Node {
         long delayNanos = replica.poll();
         neighbours.flush();
         delayNanos = Math.min(delayNanos, TimeUnit.MILLISECONDS.toNanos(broker.getTimerDelayMs()));
+        long pauseNanos = Math.min(delayNanos, lastReadNanos + replica.getReadIntervalNanos() - System.nanoTime());
+        if (pauseNanos > 0) {
+            LockSupport.parkNanos(pauseNanos);
+            delayNanos -= pauseNanos;
+        }
+        // The time of handling the input counts toward the interval, so a state thread that is saturated never pauses.
+        lastReadNanos = System.nanoTime();
         if (delayNanos <= 0) {
             eventLoop.runNow();
         } else {

@@ -26,14 +26,17 @@ final class ProcessorPressure {
     /** The file's counter at {@code sampleTimeNanos}, or -1 if it is unknown. */
     private long stallMicros = -1;
 
-    private int percent;
+    private double percent;
 
     ProcessorPressure(Path file, LongSupplier monotonicNanos) {
         this.file = file;
         this.monotonicNanos = monotonicNanos;
     }
 
-    /** Reads the file at most once per period, and returns the mean between the last two reads, or 0 if one failed. */
+    /**
+     * Reads the file at most once per period. The previous result counts as one more period, which keeps pacing from
+     * oscillating. Returns 0 if one of the last two reads failed.
+     */
     int measurePercent() {
         long nowNanos = monotonicNanos.getAsLong();
         if (nowNanos / PERIOD_NANOS != sampleTimeNanos / PERIOD_NANOS
@@ -41,11 +44,12 @@ final class ProcessorPressure {
             long newStallMicros = readStallMicros();
             percent = Math.min(stallMicros, newStallMicros) < 0
                     ? 0
-                    : (int) (100 * 1000 * (newStallMicros - stallMicros) / (nowNanos - sampleTimeNanos));
+                    : (percent * PERIOD_NANOS + 100.0 * 1000 * (newStallMicros - stallMicros))
+                            / (PERIOD_NANOS + nowNanos - sampleTimeNanos);
             stallMicros = newStallMicros;
             sampleTimeNanos = nowNanos;
         }
-        return percent;
+        return (int) percent;
     }
 
     /** The first line is {@code some avg10=0.00 avg60=0.00 avg300=0.00 total=MICROSECONDS}. */

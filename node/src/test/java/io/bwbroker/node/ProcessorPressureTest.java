@@ -26,12 +26,12 @@ class ProcessorPressureTest {
     }
 
     @Test
-    void reportsTheMeanOfTheLastPeriodAndForgetsAPeakWhileIdle() throws IOException {
+    void approachesThePressureAndForgetsAPeakWhileIdle() throws IOException {
         assertThat(measureAt(1000, 900)).isZero();
-        assertThat(measureAt(1250, 1000)).isEqualTo(40);
-        assertThat(measureAt(1499, 1200)).isEqualTo(40);
-        assertThat(measureAt(1500, 1200)).isEqualTo(80);
-        assertThat(measureAt(11_500, 1300)).isEqualTo(1);
+        assertThat(measureAt(1250, 1000)).isEqualTo(20);
+        assertThat(measureAt(1499, 1200)).isEqualTo(20);
+        assertThat(measureAt(1500, 1200)).isEqualTo(50);
+        assertThat(measureAt(11_500, 1300)).isEqualTo(2);
     }
 
     @Test
@@ -41,6 +41,6 @@ class ProcessorPressureTest {
         timeMs = 1250;
         assertThat(pressure.measurePercent()).isZero();
         assertThat(measureAt(1500, 1200)).isZero();
-        assertThat(measureAt(1750, 1250)).isEqualTo(20);
+        assertThat(measureAt(1750, 1250)).isEqualTo(10);
     }
 }

@@ -24,6 +24,7 @@ final class EntryProposer {
 
     private long proposalTimeMs = Long.MAX_VALUE;
 
+    private long readIntervalNanos;
     private long proposedEntryCount;
 
     EntryProposer(
@@ -82,6 +83,7 @@ final class EntryProposer {
             int delayMs = urgency == StateMachine.Urgency.DEFERRED
                     ? options.deferredEntryDelayMs()
                     : Pacer.computeEntryDelayMs(processorPressurePercent.getAsInt(), options);
+            readIntervalNanos = urgency == StateMachine.Urgency.DEFERRED ? 0 : Pacer.computeReadIntervalNanos(delayMs);
             proposalTimeMs = Math.min(proposalTimeMs, nowMs + delayMs);
         }
         if (log.endOffset().offset() - applier.getPosition().offset() >= options.maxInFlightEntries()) {
@@ -90,7 +92,12 @@ final class EntryProposer {
         return proposalTimeMs - nowMs;
     }
 
+    long getReadIntervalNanos() {
+        return readIntervalNanos;
+    }
+
     private void clearSchedule() {
+        readIntervalNanos = 0;
         scheduledUrgency = StateMachine.Urgency.NONE;
         proposalTimeMs = Long.MAX_VALUE;
     }

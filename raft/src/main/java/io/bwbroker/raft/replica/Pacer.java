@@ -1,21 +1,33 @@
 package io.bwbroker.raft.replica;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The pacing rule: how long a leader collects records before it proposes them as one entry. An entry costs processor
- * time on a majority of the members however small it is, so the delay grows with the pressure on the processors. Slow
- * disks and distant members need no rule: with one entry in flight, a long round already makes the next entry larger.
- * See journal/pressure-pacing.md.
+ * The pacing rule: how long a leader collects records before it proposes them as one entry, and how often it reads
+ * its sockets meanwhile. An entry and a wake-up each cost processor time however little they carry, so both intervals
+ * grow with the pressure on the processors. Slow disks and distant members need no rule: with one entry in flight, a
+ * long round already makes the next entry larger. See journal/pressure-pacing.md.
  */
 final class Pacer {
     private record Point(int pressurePercent, int delayMs) {}
 
+    /** From here on, throughput matters more than latency. */
+    private static final Point SATURATION = new Point(30, 11);
+
     /** Below the first point, the pressure is only the time that idle processors take to wake up. */
     private static final List<Point> CURVE =
-            List.of(new Point(15, 0), new Point(20, 10), new Point(30, 11), new Point(50, 30), new Point(100, 40));
+            List.of(new Point(15, 0), new Point(20, 10), SATURATION, new Point(50, 30), new Point(100, 40));
 
     private Pacer() {}
+
+    /**
+     * Returns a tenth of the part of {@code entryDelayMs} above {@link #SATURATION}. A setup waits for two entries in
+     * sequence but for about twenty reads, so both then add the same latency.
+     */
+    static long computeReadIntervalNanos(int entryDelayMs) {
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, entryDelayMs - SATURATION.delayMs)) / 10;
+    }
 
     /** Interpolates {@link #CURVE} at {@code pressurePercent}, within the limits of {@code options}. */
     static int computeEntryDelayMs(int pressurePercent, ReplicaOptions options) {

@@ -151,6 +151,11 @@ public final class RaftReplica implements Replica {
         return remainingNanos > 0 ? remainingNanos : pollComponents();
     }
 
+    /** Returns the least time that {@link Pacer} currently asks the state thread to leave between two reads of its sockets. */
+    public long getReadIntervalNanos() {
+        return proposer.getReadIntervalNanos();
+    }
+
     private boolean hasAwaitedSyncFinished() {
         return awaitedSyncOffset != NO_OFFSET && log.getDurableEndOffset() != awaitedSyncOffset;
     }

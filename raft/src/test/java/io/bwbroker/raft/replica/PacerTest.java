@@ -15,6 +15,12 @@ class PacerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 0", "11, 0", "30, 1900000"})
+    void readsAreBatchedOnlyNearSaturation(int entryDelayMs, long expectedIntervalNanos) {
+        assertThat(Pacer.computeReadIntervalNanos(entryDelayMs)).isEqualTo(expectedIntervalNanos);
+    }
+
+    @ParameterizedTest
     @CsvSource({"minEntryIntervalMs, 10, 0, 10", "minEntryIntervalMs, 60, 100, 60", "maxEntryIntervalMs, 0, 100, 0"})
     void settingsLimitTheDelay(String name, String value, int pressurePercent, int expectedDelayMs) {
         Properties properties = new Properties();
