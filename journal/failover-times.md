@@ -107,3 +107,9 @@ such warning. We did not time the start.
 - **p50 within 1.25 times the floor.** The floor was 2 x 3.47 x 2.78 + 2 x 3.19 + 2.5 = 28.2 ms, and 27.6 ms for the third run. The p50 was 43.7, 34.6 and 62.2 ms:
   1.55, 1.23 and 2.25 times that. Four entries in flight without pacing gave 44.0 and 37.5 ms, and with every follower eager 38.8 ms. The hosts' drift
   exceeds any gain, so the defaults stay.
+
+## Distant members
+
+The acknowledgement timeout was a fixed 100 ms, but a probe's acknowledgement takes a round trip plus Linux's delay of 40 ms. So with distant members, a leader that paused briefly counted as a lost machine.
+Since `01d743f` the timeout is at least twice TCP's smoothed round-trip time. Adding that time instead would have slowed nearby failovers, because it includes the delayed acknowledgements of held fetches.
+The simulation covers round trips of 50 to 140 ms, and two of its four cases held elections with the fixed timeout. It was not run on real sockets, because the test machine's kernel lacks `netem`.

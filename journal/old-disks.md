@@ -59,3 +59,11 @@ prefix on top of a complete store, and the second follower never needs an import
 request that the importer's log start is committed, since no leader may be there to say so.
 
 Commits: 1fc0170, 9405356, ac21dbf. 1,500 seeds of each random fault test passed before the false alarm's fix, and 140 after it.
+
+## Backups that only read
+
+`cp -al` and `tar --atime-preserve` set change times, so a node that was backed up that way waited for all members, and two of three nodes elected nobody. `01d743f` renames the seal to the progress file,
+and lets it overrule a change time when it is known to be exact: it carries the current boot ID, or was synced by a clean stop. A new inode remains evidence.
+
+The first design ignored the marker's times altogether in that case. It would have accepted `cp -r` of an old copy of both the data and the progress file into place, so the marker's modification time is checked too.
+An altered progress file cannot be told from one that `cp -a` put back, and remains evidence. On real processes, both tools after SIGKILL and after SIGTERM left `afa51d9` without a leader in four of four cases, and this code in none.
