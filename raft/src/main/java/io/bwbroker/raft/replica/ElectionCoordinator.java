@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ElectionCoordinator {
     /** After the first contact, how long a starting member waits for the others' records before it takes part. */
-    private static final long WITNESS_WAIT_MS = 500;
+    private static final long CONTACT_WAIT_MS = 500;
     /** After the first contact, how long a starting member supports only the best log that it can reach. */
     private static final long BEST_LOG_WAIT_MS = 2000;
     /** Lets the members that lost the leader at the same moment learn each other's progress. */
@@ -49,7 +49,7 @@ final class ElectionCoordinator {
     private final BooleanSupplier stateUsable;
 
     private final BitSet contactedMembers = new BitSet();
-    private long witnessDeadlineMs = Long.MAX_VALUE;
+    private long contactDeadlineMs = Long.MAX_VALUE;
     private long bestLogDeadlineMs = Long.MAX_VALUE;
     /** Incoming pre-votes, by sender, that wait until this follower learns whether its leader is alive. */
     private final Map<Integer, Request> heldPreVotes = new TreeMap<>();
@@ -95,7 +95,7 @@ final class ElectionCoordinator {
         if (!contactedMembers.get(senderIndex)) {
             contactedMembers.set(senderIndex);
             boolean allContacted = contactedMembers.cardinality() == environment.memberCount() - 1;
-            witnessDeadlineMs = allContacted ? 0 : Math.min(witnessDeadlineMs, clock.milliseconds() + WITNESS_WAIT_MS);
+            contactDeadlineMs = allContacted ? 0 : Math.min(contactDeadlineMs, clock.milliseconds() + CONTACT_WAIT_MS);
             bestLogDeadlineMs = Math.min(bestLogDeadlineMs, clock.milliseconds() + BEST_LOG_WAIT_MS);
         }
         if (header.leading() && header.term() == quorum.epoch()) {
@@ -276,7 +276,7 @@ final class ElectionCoordinator {
     }
 
     private boolean mayVoteFor(int candidateIndex) {
-        if (clock.milliseconds() < witnessDeadlineMs || guard.isExcluded()) {
+        if (clock.milliseconds() < contactDeadlineMs || guard.isExcluded()) {
             return false;
         }
         int preferredIndex = transfer.getPreferredCandidate();

@@ -46,8 +46,7 @@ class CommitTest {
     @Test
     void minimumIntervalPacesEntries() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.createOptions("minEntryIntervalMs", 10));
-        // The first record of each entry arrives at most 2 ms after the previous entry.
-        assertThat(fixture.commitEntries(100)).isBetween(1000L, 1204L);
+        assertThat(fixture.commitEntries(100)).isBetween(1000L, 1020L);
     }
 
     @Test
