@@ -44,6 +44,6 @@ These changes were measured only together, and with the paged `COMMIT`s of trans
 | A second scan verified every record again. | A record that the domain has, with no new release, is skipped before any cryptography. |
 
 docs/recovery.md has the results. Sending every `COMMIT` again takes much longer than the scan: an audit that began when 80,000 feeds were recovered took 41 s, because its listing
-waits for them. Adopting a reservation as confirmed would avoid that, but the next domain's commit does not prove the later ones.
+waits for them. Pages of 512 instead of 128 did not help: run side by side, the audits took 58 and 47 s. Adopting a reservation as confirmed would avoid that, but the next domain's commit does not prove the later ones.
 
 Our first run with a million feeds stopped booking at 348,714, which is one customer's share of the default `maxLiveReservations`.

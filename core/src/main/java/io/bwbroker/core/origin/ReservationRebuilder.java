@@ -34,7 +34,8 @@ public record ReservationRebuilder(Coordinator coordinator) {
     }
 
     /** Returns why the reservation cannot be written yet, or null. A backup needs its primary only if {@code awaitsPrimary}. */
-    public @Nullable String findConflict(LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary) {
+    public @Nullable String findConflict(
+            LocalAttempt local, CommitReceipt receipt, boolean awaitsPrimary, boolean toleratesMissing) {
         if (coordinator.findOperation(createKey(local, local.attempt().getRequestId())) != null) {
             return "its request is in progress";
         }
@@ -47,8 +48,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
             return null;
         }
         Reservation referenced = findReservation(local, referencedId);
-        return referenced == null
-                        || referenced.getPhase() == Reservation.Phase.UNDECIDED
+        return (!toleratesMissing && (referenced == null || referenced.getPhase() == Reservation.Phase.UNDECIDED))
                         || (request.hasReplaces() && coordinator.findOperation(createKey(local, referencedId)) != null)
                 ? "it refers to " + referencedId + ", which is not recovered"
                 : null;

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Continues the transactions and releases that the replicated state shows as unfinished, after a failover or a recovery. */
 final class Resumer {
-    /** Each page costs a round of replication, and a listing waits for the whole pass. */
-    private static final int PAGE_SIZE = 4 * Sweep.PAGE_SIZE;
-
     private final Coordinator coordinator;
     private final LeaderLog log;
     private final Sweep<Reservation> sweep;
@@ -134,6 +131,10 @@ final class Resumer {
     private static Page<Reservation> readPage(History history, ByteString cursor) {
         Table table = Table.UNACKNOWLEDGED_RESERVATION;
         return history.listPage(
-                table, Reservation.parser(), row -> table.createKey(Reservations.createKey(row)), cursor, PAGE_SIZE);
+                table,
+                Reservation.parser(),
+                row -> table.createKey(Reservations.createKey(row)),
+                cursor,
+                Sweep.PAGE_SIZE);
     }
 }

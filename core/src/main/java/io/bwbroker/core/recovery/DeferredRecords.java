@@ -16,6 +16,7 @@ import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.DeferredRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryState;
+import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,19 @@ final class DeferredRecords {
 
     boolean containsRequest(String customer, String requestId) {
         return !isEmpty() && findRow(StoreKeys.createReservationKey(customer, requestId)) != null;
+    }
+
+    /** Returns whether the reservation that {@code record} replaces or extends is deferred. */
+    boolean containsPredecessor(VerifiedRecord record) {
+        if (record.local().isOrigin()) {
+            ReservationRequest request = record.receipt().getReservation().getRequest();
+            return containsRequest(
+                    record.local().attempt().getCustomer(),
+                    request.hasReplaces() ? request.getReplaces() : request.getExtendedRequestId());
+        }
+        return summary.neighbourIds.stream()
+                .anyMatch(id ->
+                        findRow(createAttemptKey(id, record.getAttemptContext().getReplacedAttempt())) != null);
     }
 
     /** A record that waits for another is listed only if nothing else explains why that one is missing. */
@@ -201,7 +215,11 @@ final class DeferredRecords {
                 return key;
             }
         }
-        return ByteString.copyFromUtf8('/' + neighbourId + '/').concat(local.key());
+        return createAttemptKey(neighbourId, local.key());
+    }
+
+    private static ByteString createAttemptKey(String neighbourId, ByteString attempt) {
+        return ByteString.copyFromUtf8('/' + neighbourId + '/').concat(attempt);
     }
 
     private @Nullable DeferredRecord findRow(ByteString key) {

@@ -25,6 +25,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Scans the neighbours that the replicated {@code RecoveryState} does not list as recovered, and ends the suspension. */
 final class DomainRecovery {
@@ -61,8 +62,7 @@ final class DomainRecovery {
         this.records = records;
         this.adopter = adopter;
         this.progressListener = progressListener;
-        deferred = new DeferredRecords(
-                state, reader, records, record -> adopter.adoptRecord(record, listUnscannedNeighbours()));
+        deferred = new DeferredRecords(state, reader, records, this::tryAdoption);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         getState()
                 .getScansList()
@@ -252,6 +252,12 @@ final class DomainRecovery {
             deferred.adoptOrDefer(neighbourId, record, verified);
         }
         return verified != null;
+    }
+
+    private @Nullable Obstacle tryAdoption(VerifiedRecord record) {
+        boolean scansComplete = areScansComplete();
+        return adopter.adoptRecord(
+                record, listUnscannedNeighbours(), scansComplete && !deferred.containsPredecessor(record));
     }
 
     private void discardUnverifiedRecords(String neighbourId, String actor) {

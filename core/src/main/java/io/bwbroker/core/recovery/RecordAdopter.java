@@ -72,9 +72,10 @@ record RecordAdopter(
      * Returns what prevents the adoption for now, or null if nothing remains to be done.
      *
      * @param unscannedNeighbours those that may still return a reservation or a release that {@code record} depends on
+     * @param standsAlone whether the reservation that {@code record} refers to is either present or lost for good
      */
     @Nullable
-    Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours) {
+    Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
         LocalAttempt local = record.local();
         Segment existing = log.findSegment(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
@@ -83,7 +84,7 @@ record RecordAdopter(
         if (existing == null && record.receipt().hasGroup()) {
             groups.recordMember(record);
         }
-        if (existing == null && replacements.awaitReplacedSegment(record)) {
+        if (existing == null && !standsAlone && replacements.awaitReplacedSegment(record)) {
             return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);
         }
         if (existing == null && replacements.mayLackRelease(record.getAttemptContext(), unscannedNeighbours)) {
@@ -91,7 +92,7 @@ record RecordAdopter(
                     "the release of the reservation that it replaces may not be recovered", /* isConflict= */ false);
         }
         String conflict = local.isOrigin()
-                ? reservations.findConflict(local, record.receipt(), !unscannedNeighbours.isEmpty())
+                ? reservations.findConflict(local, record.receipt(), !unscannedNeighbours.isEmpty(), standsAlone)
                 : null;
         if (conflict != null) {
             return new Obstacle(conflict, /* isConflict= */ false);
@@ -104,7 +105,7 @@ record RecordAdopter(
                     ? replacements.findRelease(record, adoption.getHold())
                     : null;
             if (released != null) {
-                return adoptRecord(released, unscannedNeighbours);
+                return adoptRecord(released, unscannedNeighbours, standsAlone);
             }
             if (conflict != null && local.isOrigin() && adoption.getHold().hasReplacement()) {
                 reservations.appendReplacedRelease(local, adoption.getHold());

@@ -182,7 +182,7 @@ final class RecoverySignalFilter implements SignalFilter {
         if (record.local().isOrigin() || participant.findHold(record.local()) == null) {
             detector.examineRecord(neighbourId, record);
         } else {
-            adopter.adoptRecord(record, recovery.listUnscannedNeighbours());
+            adopter.adoptRecord(record, recovery.listUnscannedNeighbours(), /* standsAlone= */ false);
             tracer.reportCommit(record.local());
         }
     }

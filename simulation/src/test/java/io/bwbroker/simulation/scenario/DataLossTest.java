@@ -346,6 +346,52 @@ class DataLossTest {
                 .allMatch(hop -> hop.getCreditMicros() == hop.getChargeMicros());
     }
 
+    /** Only d1 knew the old reservation. */
+    @Test
+    void replacementOutlivesRemovedCarrier() {
+        RollbackScenario triangle =
+                new RollbackScenario(FederationSpec.createChain(3, 3, RollbackScenario.CAPACITY_MBPS)
+                        .addLink("direct", "d2", "d0", RollbackScenario.CAPACITY_MBPS));
+        Snapshot backup = triangle.createSnapshot("d0");
+        triangle.await(triangle.checker.reserve(
+                "d0",
+                "old",
+                triangle.createRequest(1_000).toBuilder()
+                        .setPath(Path.newBuilder().addLinks("l0").addLinks("l1"))
+                        .build()));
+        ReservationRequest replacement = ReservationRequest.newBuilder()
+                .setReplaces("old")
+                .setPath(Path.newBuilder().addLinks("direct"))
+                .build();
+        Reservation confirmed = triangle.await(triangle.checker.reserve("d0", "new", replacement))
+                .getValue();
+        triangle.stop("d1");
+        triangle.restore("d0", backup);
+        triangle.start("d0");
+        triangle.runForMs(1_000);
+        triangle.await(triangle.checker.resume("d0", true)).getValue();
+
+        triangle.changeConfig("d0", ConfigChange.newBuilder().setRemoveDescriptor("d1"));
+        triangle.runForMs(1_000);
+
+        assertThat(triangle.getCounts("d0").hasRecovery()).isFalse();
+        assertThat(triangle.await(triangle.checker.reserve("d0", "new", replacement))
+                        .getValue())
+                .isEqualTo(confirmed);
+        ReservationRequest extension = ReservationRequest.newBuilder()
+                .setExtendedRequestId("new")
+                .setDurationS(60)
+                .build();
+        assertThat(triangle.await(triangle.checker.reserve("d0", "extension", extension))
+                        .getValue()
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+        assertThat(triangle.await(triangle.checker.release("d0", "new"))
+                        .getValue()
+                        .getPhase())
+                .isEqualTo(Phase.RELEASED);
+    }
+
     @Test
     void scanResumesAfterFailover() {
         int feedCount = 2_000;
