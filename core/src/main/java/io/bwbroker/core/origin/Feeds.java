@@ -19,6 +19,8 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
@@ -33,7 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,14 @@ final class Feeds {
                 .toList();
     }
 
+    /** Returns the arrival time of the stored members of {@code group}, or the present time if it has none. */
+    long getArrivalMs(Group group) {
+        return listReservations(group.getCustomer(), group.getRequestIdsList()).stream()
+                .mapToLong(Reservation::getArrivalMs)
+                .max()
+                .orElseGet(environment::getDomainTimeMs);
+    }
+
     /** Returns the feed of {@code member}, which was confirmed. */
     FeedState getFeed(Reservation member) {
         return FeedState.load(log::find, member);
@@ -126,6 +136,8 @@ final class Feeds {
         Function<Reservation, FeedEditor> getEditor = member ->
                 editorsByFeedId.computeIfAbsent(Reservations.getFeedId(member), _ -> new FeedEditor(getFeed(member)));
         List<Reservation> releasing = new ArrayList<>();
+        boolean recovered =
+                members.stream().anyMatch(member -> state.findOpenReservation(Reservations.createKey(member)) == null);
         // A feed starts before it changes, and a backup is compared with the primary that it will have.
         for (Reservation pending : members.stream()
                 .sorted(Comparator.comparing(Feeds::isChange).thenComparing(Reservation::getLegId))
@@ -151,18 +163,30 @@ final class Feeds {
             Reservation old = findReservation(group.getCustomer(), requestId);
             if (old != null && Reservations.isBooked(old)) {
                 releasing.add(Release.begin(log, old, getNowS()).build());
-                getEditor.apply(old).putReservation(releasing.getLast());
+                if (group.getChangesCount() == 0) {
+                    // A recovered group has no change that sets the intent.
+                    getEditor.apply(old).addRelease(releasing.getLast());
+                } else {
+                    getEditor.apply(old).putReservation(releasing.getLast());
+                }
                 log.append(LogRecord.newBuilder().addRelatedReservations(releasing.getLast()));
             }
         }
 
         Set<String> revisedIds = new HashSet<>();
+        long arrivalMs = getArrivalMs(group);
         for (FeedChange change : group.getChangesList()) {
-            revisedIds.add(change.getFeedId());
-            appendRevision(group, change, members, releasing);
-            getEditor
-                    .apply(Objects.requireNonNull(findReservation(group.getCustomer(), change.getRequestId())))
-                    .applyChange(change, group.getGroupId());
+            appendRevision(group, change);
+            if (!change.getSuperseded()) {
+                revisedIds.add(change.getFeedId());
+                FeedEditor editor = getEditor.apply(
+                        Objects.requireNonNull(findReservation(group.getCustomer(), change.getRequestId())));
+                Feed feed = editor.getState().feed();
+                // The recovery may have returned later changes, whose intent stays.
+                FeedIntent intent =
+                        recovered && feed.getChangedMs() > arrivalMs ? feed.getIntent() : change.getIntent();
+                editor.applyChange(change.toBuilder().setIntent(intent).build(), group.getGroupId(), arrivalMs);
+            }
         }
         boolean reroute = !members.isEmpty() && members.getFirst().getRequest().getReroute();
         editorsByFeedId.forEach((feedId, editor) -> {
@@ -258,30 +282,27 @@ final class Feeds {
     }
 
     /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
-    private void appendRevision(
-            Group group, FeedChange change, List<Reservation> members, List<Reservation> releasing) {
+    private void appendRevision(Group group, FeedChange change) {
         String groupId = Revisions.createGroupId(
                 change.getFeedId(), Revisions.getRevisionId(change.getRevision(), group.getGroupId()));
         if (!group.getGroupId().isEmpty()
                 && log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), groupId)) == null) {
-            Predicate<Reservation> isInFeed =
-                    reservation -> Reservations.getFeedId(reservation).equals(change.getFeedId());
+            UnaryOperator<List<String>> filterByFeed =
+                    requestIds -> listReservations(group.getCustomer(), requestIds).stream()
+                            .filter(reservation ->
+                                    Reservations.getFeedId(reservation).equals(change.getFeedId()))
+                            .map(Reservation::getRequestId)
+                            .toList();
+            FeedRevision revision =
+                    change.getRevision().toBuilder().clearRevisionId().build();
             log.append(LogRecord.newBuilder()
                     .setGroup(Group.newBuilder()
                             .setCustomer(group.getCustomer())
                             .setGroupId(groupId)
-                            .addChanges(change.toBuilder()
-                                    .setRevision(
-                                            change.getRevision().toBuilder().clearRevisionId()))
-                            .addAllRequestIds(members.stream()
-                                    .filter(isInFeed)
-                                    .map(Reservation::getRequestId)
-                                    .toList())
-                            .addAllReleasedRequestIds(releasing.stream()
-                                    .filter(isInFeed.and(
-                                            old -> old.getReplacedBy().isEmpty()))
-                                    .map(Reservation::getRequestId)
-                                    .toList())));
+                            .setDigest(Revisions.computeDigest(List.of(), Map.of(change.getFeedId(), revision)))
+                            .addChanges(change.toBuilder().setRevision(revision))
+                            .addAllRequestIds(filterByFeed.apply(group.getRequestIdsList()))
+                            .addAllReleasedRequestIds(filterByFeed.apply(group.getReleasedRequestIdsList()))));
         }
     }
 
@@ -301,7 +322,7 @@ final class Feeds {
             releasing.addAll(addMember(editor, migration.assignFeed(old), /* confirming= */ false));
         }
         if (old != null && Reservations.isUnreleased(old)) {
-            releasing.add(beginReplacement(old, member)
+            releasing.add(Release.beginReplacement(log, old, member)
                     .setReplacementReported(confirming)
                     .build());
         }
@@ -312,10 +333,6 @@ final class Feeds {
 
     private @Nullable Reservation findReplaced(Reservation member) {
         return findReservation(member.getCustomer(), member.getRequest().getReplaces());
-    }
-
-    private Reservation.Builder beginReplacement(Reservation old, Reservation member) {
-        return Release.begin(log, old, member.getArrivalMs() / 1000).setReplacedBy(member.getRequestId());
     }
 
     private void prefetchReservations(String customer, Stream<String> requestIds, Runnable task) {

@@ -139,7 +139,13 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                 .anyMatch(id -> customers.awaitRecoveredMembers(submission.group.getCustomer(), id, call, retry))) {
             return;
         }
-        GroupPlan plan = new GroupPlan(coordinator, submission.group, submission.requests, submission.revisions);
+        GroupPlan plan = new GroupPlan(
+                coordinator,
+                submission.group.toBuilder()
+                        .setDigest(computeDigest(submission))
+                        .build(),
+                submission.requests,
+                submission.revisions);
         Group group = plan.getGroup();
         List<Reservation> members = plan.getMembers();
         if (members.stream().anyMatch(member -> customers.awaitOtherChange(member, call, retry))
@@ -165,7 +171,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
     }
 
     /**
-     * Returns the stored group, if it has every member and revision of {@code submission}.
+     * Returns the stored group, if it has every member and revision of {@code submission}, or a write-off has ended it.
      *
      * @throws InvalidInputException if the group's ID or that of a member was used with other parameters
      */
@@ -193,33 +199,28 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                     group.getGroupId() + " was used with other "
                             + (submission.revisions.isEmpty() ? "reservations" : "parameters"));
         }
-        return existing.size() == submission.requests.size() && stored.getChangesCount() == submission.revisions.size()
-                ? stored
-                : null;
+        boolean complete = existing.size() == submission.requests.size()
+                && stored.getChangesCount() == submission.revisions.size();
+        return complete || listMembers(stored).stream().anyMatch(Reservation::getNeverConfirmed) ? stored : null;
     }
 
     /** A group that a recovery has rebuilt lacks its revisions, and has an empty request ID for each member that has not returned. */
     private boolean hasSameContent(Group stored, Submission submission) {
-        List<String> sentIds = new ArrayList<>(stored.getRequestIdsList());
-        boolean planned = sentIds.removeAll(listMembers(stored).stream()
-                .filter(Reservation::hasIntent)
-                .map(Reservation::getRequestId)
-                .toList());
-        if (!sentIds.stream().allMatch(id -> id.isEmpty() || submission.requests.containsKey(id))) {
-            return false;
+        if (!stored.getDigest().isEmpty() || !submission.revisions.isEmpty()) {
+            return stored.getDigest().equals(computeDigest(submission));
         }
-        if (stored.getChangesCount() == 0 && !submission.revisions.isEmpty()) {
-            return planned || sentIds.contains("");
-        }
+        return stored.getRequestIdsCount() == submission.requests.size()
+                && stored.getRequestIdsList().stream()
+                        .allMatch(id -> id.isEmpty() || submission.requests.containsKey(id));
+    }
+
+    private ByteString computeDigest(Submission submission) {
         Map<String, FeedRevision> revisionsByFeedId = new HashMap<>();
         submission.revisions.forEach((requestId, revision) -> {
-            Reservation member = coordinator.getFeeds().findReservation(stored.getCustomer(), requestId);
+            Reservation member = coordinator.getFeeds().findReservation(submission.group.getCustomer(), requestId);
             revisionsByFeedId.put(member == null ? requestId : Reservations.getFeedId(member), revision);
         });
-        return sentIds.size() == submission.requests.size()
-                && stored.getChangesCount() == submission.revisions.size()
-                && stored.getChangesList().stream()
-                        .allMatch(change -> change.getRevision().equals(revisionsByFeedId.get(change.getFeedId())));
+        return Revisions.computeDigest(submission.requests.keySet(), revisionsByFeedId);
     }
 
     /** Answers once {@code findOperation} returns null for every member. */
@@ -254,7 +255,15 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                             - listReservations(group, creditedIds).stream()
                                     .mapToLong(Reservations::sumCreditsMicros)
                                     .sum());
-            listReservations(group, Lists.transform(group.getChangesList(), FeedChange::getRequestId))
+            // A recovered group has no changes until its retry, but its members name their feeds.
+            Map<String, Reservation> membersByFeedId = new LinkedHashMap<>();
+            Stream.concat(
+                            listReservations(group, Lists.transform(group.getChangesList(), FeedChange::getRequestId))
+                                    .stream(),
+                            members.stream().filter(Reservation::hasIntent))
+                    .forEach(member -> membersByFeedId.putIfAbsent(Reservations.getFeedId(member), member));
+            membersByFeedId
+                    .values()
                     .forEach(member -> status.addFeeds(
                             coordinator.getFeeds().getFeed(member).toStatus()));
         }

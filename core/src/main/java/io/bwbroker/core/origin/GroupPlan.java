@@ -13,7 +13,6 @@ import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.FeedChange;
-import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Reservation;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the requests and revisions of a group into the members and releases of its transaction. It throws {@link InvalidInputException}. */
 final class GroupPlan {
@@ -48,17 +48,14 @@ final class GroupPlan {
         addRequests(Maps.filterKeys(requests, id -> feeds.findReservation(submitted.getCustomer(), id) == null));
         Group stored =
                 coordinator.getLog().findGroup(StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId()));
-        List<Reservation> recovered = stored == null
-                ? List.of()
-                : feeds.listReservations(group.getCustomer(), stored.getRequestIdsList()).stream()
-                        .filter(Reservation::hasIntent)
-                        .toList();
-        recovered.forEach(member -> group.addRequestIds(member.getRequestId()));
+        if (stored != null) {
+            addRecovered(stored);
+        }
         revisions.forEach((feedId, revision) -> {
             if (Revisions.isRevisionId(group.getGroupId())) {
-                addRevision(feedId, revision, recovered);
+                addRevision(feedId, revision, stored);
             } else {
-                runForElement("revisions", feedId, () -> addRevision(feedId, revision, recovered));
+                runForElement("revisions", feedId, () -> addRevision(feedId, revision, stored));
             }
         });
         if (!members.isEmpty()) {
@@ -129,30 +126,47 @@ final class GroupPlan {
         }
     }
 
-    private void addRevision(String requestId, FeedRevision revision, List<Reservation> recovered) {
+    /** Keeps the members and releases that the revisions of {@code recovered} had planned. */
+    private void addRecovered(Group recovered) {
+        for (String requestId : recovered.getRequestIdsList()) {
+            if (!requestId.isEmpty() && !group.getRequestIdsList().contains(requestId)) {
+                Reservation member = feeds.findReservation(group.getCustomer(), requestId);
+                if (member == null || !Reservations.wasConfirmed(member)) {
+                    throw new InvalidInputException(
+                            Reply.Kind.UNAVAILABLE, "", "the reservation " + requestId + " is being recovered");
+                }
+                group.addRequestIds(requestId);
+            }
+        }
+        group.addAllReleasedRequestIds(recovered.getReleasedRequestIdsList());
+    }
+
+    /** {@code recovered} is the group as a recovery has rebuilt it, or null if this call is not its retry. */
+    private void addRevision(String requestId, FeedRevision revision, @Nullable Group recovered) {
         FeedState feed = resolver.getFeed(group.getCustomer(), requestId, Reply.Kind.NOT_FOUND);
         String feedId = feed.feed().getFeedId();
         if (changedFeeds.put(feedId, feed) != null) {
             throw new InvalidInputException("feed_id", "another element of the group also changes " + feedId);
         }
-        if (!recovered.stream().allMatch(Reservations::wasConfirmed)) {
-            throw new InvalidInputException(
-                    Reply.Kind.UNAVAILABLE, "feed_id", "the revision of " + feedId + " is being recovered");
-        }
+        FeedChange.Builder change = FeedChange.newBuilder()
+                .setFeedId(feedId)
+                .setRequestId(requestId)
+                .setRevision(revision);
         String revisionId = Revisions.getRevisionId(revision, group.getGroupId());
         Group earlier = coordinator
                 .getLog()
                 .findGroup(StoreKeys.createGroupKey(group.getCustomer(), Revisions.createGroupId(feedId, revisionId)));
-        if (earlier != null && earlier.getChangesCount() > 0) {
+        if (earlier != null && recovered == null) {
             throw new InvalidInputException(
                     Reply.Kind.PARAMETER_MISMATCH, "revision_id", revisionId + " was used outside this group");
         }
-        // A recovered member has brought its intent along, and extend_s must not apply twice.
-        FeedIntent intent =
-                recovered.stream().anyMatch(member -> member.getFeedId().equals(feedId))
-                        ? feed.getIntent()
-                        : Revisions.reviseIntent(feed.getIntent(), revision);
-        FeedPlanner.Plan plan = resolver.resolveRevision(feed, revision, intent);
+        FeedPlanner.Plan plan = recovered == null
+                ? resolver.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
+                : planRemainder(feed, revision, recovered);
+        if (plan == null) {
+            group.addChanges(change.setSuperseded(true));
+            return;
+        }
         for (Reservation member : plan.members()) {
             String memberId = createRequestId(feed, member, revisionId);
             members.add(member.toBuilder()
@@ -161,13 +175,37 @@ final class GroupPlan {
                     .build());
             group.addRequestIds(memberId);
         }
-        group.addAllReleasedRequestIds(Lists.transform(plan.releases(), Reservation::getRequestId))
-                .addChanges(FeedChange.newBuilder()
-                        .setFeedId(feedId)
-                        .setRequestId(requestId)
-                        .setRevision(revision)
-                        .setIntent(intent));
+        plan.releases().stream()
+                .map(Reservation::getRequestId)
+                .filter(releasedId -> !group.getReleasedRequestIdsList().contains(releasedId))
+                .forEach(group::addReleasedRequestIds);
+        group.addChanges(change.setIntent(plan.intent()));
         labelBytes += (feed.reservations().size() + 1L) * revision.getLabels().getSerializedSize();
+    }
+
+    /**
+     * Plans what the receipts of {@code recovered} lack: the labels and limits of {@code revision}, and the members that no neighbour
+     * has returned. Returns null if {@code feed} has changed since.
+     */
+    private FeedPlanner.@Nullable Plan planRemainder(FeedState feed, FeedRevision revision, Group recovered) {
+        if (feed.feed().getReleased() || feed.feed().getChangedMs() > feeds.getArrivalMs(recovered)) {
+            return null;
+        }
+        // A recovered member has set the intent, and extend_s must not apply twice.
+        boolean hasIntent = feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList()).stream()
+                .anyMatch(member -> member.getFeedId().equals(feed.feed().getFeedId()));
+        boolean lacksMembers = recovered.getRequestIdsList().contains("");
+        try {
+            FeedPlanner.Plan plan = resolver.resolveRevision(
+                    feed, revision, hasIntent ? feed.getIntent() : Revisions.reviseIntent(feed.getIntent(), revision));
+            return lacksMembers || plan.members().isEmpty() ? plan : null;
+        } catch (InvalidInputException e) {
+            if (lacksMembers) {
+                throw e;
+            }
+            // The revision was valid when it was confirmed. The feed may have ended since.
+            return null;
+        }
     }
 
     /** Prefers an ID that the customer can predict. */

@@ -8,6 +8,8 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
@@ -104,14 +106,51 @@ final class Release extends Operation {
 
     /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
     static Reservation.Builder begin(LeaderLog log, Reservation confirmed, long releasedAtS) {
-        Segment segment = Objects.requireNonNull(log.findSegment(confirmed.getAttempt()));
-        List<Offer> offers = Lists.newArrayList(
+        return createReleasing(confirmed, Objects.requireNonNull(log.findSegment(confirmed.getAttempt())), releasedAtS);
+    }
+
+    /** Returns {@code old} as {@code RELEASING}, also with what each domain of both paths credits for {@code replacement}. */
+    static Reservation.Builder beginReplacement(LeaderLog log, Reservation old, Reservation replacement) {
+        long releasedAtS = replacement.getArrivalMs() / 1000;
+        Segment oldSegment = Objects.requireNonNull(log.findSegment(old.getAttempt()));
+        Segment.Builder credited = oldSegment.toBuilder();
+        // Null while a recovery adopts the replacement.
+        Segment newSegment = log.findSegment(replacement.getAttempt());
+        if (newSegment != null) {
+            List<String> newDomains = Lists.transform(replacement.getHopsList(), Hop::getDomain);
+            List<Offer> oldOffers = listOffers(oldSegment);
+            List<Offer> newOffers = listOffers(newSegment);
+            credited.clearExtraCreditsMicros();
+            for (int oldIndex = 0; oldIndex < oldOffers.size(); oldIndex++) {
+                int newIndex = newDomains.indexOf(old.getHops(oldIndex).getDomain());
+                Hold oldHold = oldSegment.getHold().toBuilder()
+                        .setOffer(oldOffers.get(oldIndex))
+                        .build();
+                credited.addExtraCreditsMicros(
+                        newIndex < 0
+                                ? 0
+                                : Billing.computeReplacement(
+                                                oldHold,
+                                                newSegment.getHold().getAllocation(),
+                                                newOffers.get(newIndex),
+                                                releasedAtS)
+                                        .getCreditMicros());
+            }
+        }
+        return createReleasing(old, credited.build(), releasedAtS).setReplacedBy(replacement.getRequestId());
+    }
+
+    private static List<Offer> listOffers(Segment segment) {
+        return Lists.newArrayList(
                 Iterables.concat(List.of(segment.getHold().getOffer()), segment.getDownstreamOffersList()));
+    }
+
+    private static Reservation.Builder createReleasing(Reservation confirmed, Segment segment, long releasedAtS) {
         Segment released = segment.toBuilder()
                 .setReleasedAtS(releasedAtS)
                 .addAllDisruptions(confirmed.getDisruptionsList())
                 .build();
-        return addCredits(confirmed, Billing.addDisruptionCredits(released, offers, releasedAtS))
+        return addCredits(confirmed, Billing.addDisruptionCredits(released, listOffers(segment), releasedAtS))
                 .setPhase(Reservation.Phase.RELEASING)
                 .setReleasedAtS(releasedAtS);
     }

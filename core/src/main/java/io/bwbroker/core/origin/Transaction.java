@@ -361,6 +361,11 @@ final class Transaction {
     private long estimateEntryBytes(Group decided) {
         // Each receipt lists the sequences, as offsets of at most 4 bytes.
         long byteCount = decided.getSerializedSize() + 4L * decided.getDecidedSequencesCount() * members.size();
+        // The receipts also repeat the released request IDs, and each has the digest.
+        byteCount += decided.getReleasedRequestIdsList().stream()
+                        .mapToLong(id -> id.length() + 3L)
+                        .sum()
+                + 2L * decided.getDigest().size() * members.size();
         for (Member member : members) {
             Vote vote = getVote(member);
 
@@ -383,6 +388,9 @@ final class Transaction {
             finish();
             return;
         }
+        if (group != null && awaitRecoveredReleases(group)) {
+            return;
+        }
         log.appendAtomically(() -> {
             List<Reservation> releasing = coordinator
                     .getFeeds()
@@ -394,6 +402,19 @@ final class Transaction {
             members.forEach(member -> member.reservation = getCurrent(member).build());
             finishAfterReleases(releasing);
         });
+    }
+
+    /** Returns true if {@code decided} releases a recovered reservation that is still {@code COMMITTING}, and confirms after it. */
+    private boolean awaitRecoveredReleases(Group decided) {
+        for (Reservation old :
+                coordinator.getFeeds().listReservations(decided.getCustomer(), decided.getReleasedRequestIdsList())) {
+            Operation pending = Reservations.isCommitting(old) ? coordinator.findUncertainOperation(old) : null;
+            if (pending != null) {
+                pending.addContinuation(this::confirm);
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Ends the transaction without an outcome, because {@code cause} crosses a border that is written off. */

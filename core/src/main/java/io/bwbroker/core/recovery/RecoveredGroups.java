@@ -50,6 +50,7 @@ final class RecoveredGroups {
                 : Group.newBuilder()
                         .setCustomer(attempt.getCustomer())
                         .setGroupId(record.receipt().getReservation().getGroupId())
+                        .setDigest(receipt.getDigest())
                         .addAllRequestIds(Collections.nCopies(receipt.getMemberCount(), ""));
         if (!group.getRequestIdsList().contains(attempt.getRequestId())) {
             if (group.getRequestIdsCount() != receipt.getMemberCount()
@@ -59,6 +60,9 @@ final class RecoveredGroups {
             }
             group.setRequestIds(receipt.getMemberIndex(), attempt.getRequestId());
         }
+        receipt.getReleasedRequestIdsList().stream()
+                .filter(requestId -> !group.getReleasedRequestIdsList().contains(requestId))
+                .forEach(group::addReleasedRequestIds);
         Set<Long> sequences = new LinkedHashSet<>(group.getDecidedSequencesList());
         receipt.getSequenceOffsetsList().forEach(offset -> sequences.add(attempt.getSequence() + offset));
         Group updated =

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the receipts from which this domain can rebuild a commit. */
 record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
+    /** Per receipt, because the receipts of a path must fit in {@link ReceiptSealer#MAX_LIST_BYTES}. */
+    private static final long MAX_RELEASED_ID_COUNT = 16;
+
     /** {@code reservation} is null unless this domain is the origin. */
     ByteString createReceipt(
             LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
@@ -79,7 +82,12 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
                 log.findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId())));
         GroupReceipt.Builder receipt = GroupReceipt.newBuilder()
                 .setMemberIndex(group.getRequestIdsList().indexOf(member.getRequestId()))
-                .setMemberCount(group.getRequestIdsCount());
+                .setMemberCount(group.getRequestIdsCount())
+                .setDigest(group.getDigest());
+        group.getReleasedRequestIdsList().stream()
+                .skip(Math.max(0, receipt.getMemberIndex()) * MAX_RELEASED_ID_COUNT)
+                .limit(MAX_RELEASED_ID_COUNT)
+                .forEach(receipt::addReleasedRequestIds);
         for (int i = 0; i < group.getDecidedSequencesCount(); i++) {
             receipt.addSequenceOffsets(
                     group.getDecidedSequences(i) - local.attempt().getSequence());

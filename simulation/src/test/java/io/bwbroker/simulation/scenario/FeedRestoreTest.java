@@ -13,6 +13,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -142,6 +143,150 @@ class FeedRestoreTest {
         assertFailure(startRevision(0, FeedRevision.newBuilder().setMbps(2_000).build()), Reply.Kind.UNAVAILABLE);
         this.<FeedStatus>callOrigin((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
         assertThat(getPhase("feed")).isEqualTo(Phase.RELEASED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfLostRevisionReturnsItsOutcomeAndKeepsLaterChanges(boolean released) {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        List<FeedRevision> revisions = List.of(
+                FeedRevision.newBuilder().setBackup(true).build(),
+                createLabelRevision("first").setMbps(2_000).setBackup(false).build(),
+                FeedRevision.newBuilder().setExtendS(600).build(),
+                createLabelRevision("second").setMbps(3_000).build());
+        List<Long> expectedCostsMicros = new ArrayList<>();
+        for (int index = 0; index < revisions.size(); index++) {
+            expectedCostsMicros.add(reviseFeed(index, revisions.get(index)).getCostMicros());
+        }
+        if (released) {
+            this.<FeedStatus>callOrigin((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
+        }
+        List<Object> expected = describeFeed();
+
+        restoreOrigin(backup);
+
+        assertThat(this.<GroupStatus>callOrigin(
+                        (broker, callback) -> broker.getRevision(CUSTOMER, "feed", "r1", callback)))
+                .returns(1, GroupStatus::getFeedsCount)
+                .returns(expectedCostsMicros.get(1), GroupStatus::getCostMicros);
+        for (int index = revisions.size() - 1; index >= 0; index--) {
+            assertThat(reviseFeed(index, revisions.get(index)).getCostMicros())
+                    .isEqualTo(expectedCostsMicros.get(index));
+            assertThat(describeFeed()).isEqualTo(expected);
+        }
+        assertThat(getFeed().feed().getLabelsMap()).isEqualTo(released ? Map.of() : Map.of("name", "second"));
+        scenario.finish();
+    }
+
+    @Test
+    void lostRevisionIdWithOtherParametersIsRejected() {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        reviseFeed(0, FeedRevision.newBuilder().setMbps(2_000).build());
+        restoreOrigin(backup);
+
+        assertFailure(
+                startRevision(0, FeedRevision.newBuilder().setMbps(3_000).build()), Reply.Kind.PARAMETER_MISMATCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfLostGroupSkipsRevisionThatBoughtNothingAndWasSuperseded(boolean supersededAfterRestore) {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        Map<String, ReservationRequest> requests = Map.of("other", scenario.createRequest(1_000));
+        FeedRevision.Builder revision = FeedRevision.newBuilder().setMbps(1_000);
+        long expectedCostMicros =
+                scenario.await(startGroup(requests, revision)).getValue().getCostMicros();
+        if (supersededAfterRestore) {
+            restoreOrigin(backup);
+        }
+        reviseFeed(0, FeedRevision.newBuilder().setMbps(2_000).build());
+        List<Object> expected = describeFeed();
+        if (!supersededAfterRestore) {
+            restoreOrigin(backup);
+        }
+
+        assertThat(scenario.await(startGroup(requests, revision)).getValue())
+                .returns(1, GroupStatus::getReservationsCount)
+                .returns(expectedCostMicros, GroupStatus::getCostMicros);
+        assertThat(describeFeed()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void revisionThatWasUndecidedInTheBackupKeepsLaterChanges() {
+        scenario.reserve("feed", 1_000);
+        scenario.dropSignals("d2", "d0", Signal.Type.HELD);
+        ClientCall<GroupStatus> revision =
+                startRevision(1, FeedRevision.newBuilder().setExtendS(600).build());
+        Snapshot backup = scenario.createSnapshot("d0");
+        assertThat(revision.isAnswered()).isFalse();
+        scenario.deliverAllSignals();
+        assertThat(scenario.await(revision).getValue().getFeedsCount()).isOne();
+        reviseFeed(0, FeedRevision.newBuilder().setExtendS(900).build());
+        List<Object> expected = describeFeed();
+
+        restoreOrigin(backup);
+
+        assertThat(describeFeed()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void recoveryCompletesTheReleasesOfCommittedRevision() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.reserve("feed", 1_000);
+        reviseFeed(0, FeedRevision.newBuilder().setBackup(true).build());
+        dropAcknowledgements();
+        startRevision(
+                1, FeedRevision.newBuilder().setMbps(2_000).setBackup(false).build());
+        scenario.runForMs(500);
+        restoreOrigin(backup);
+        deliverAcknowledgements();
+
+        assertThat(getFeed().listBooked()).extracting(Reservation::getRequestId).containsExactly("feed:r1");
+        scenario.finish();
+    }
+
+    /** With {@code confirmed}, the write-off follows the restore. Otherwise it ends the revision before the restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryOfLostRevisionIsAnsweredAfterWriteOff(boolean confirmed) {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        FeedRevision revision = FeedRevision.newBuilder().setBackup(true).build();
+        if (confirmed) {
+            reviseFeed(0, revision);
+        }
+        scenario.dropSignals("d2", "d1", Signal.Type.COMMITTED);
+        if (confirmed) {
+            restoreWithoutAcknowledgements(backup);
+        } else {
+            startRevision(0, revision);
+            scenario.runForMs(500);
+        }
+        scenario.stop("d2");
+        scenario.runForMs(1_000);
+        scenario.await(scenario.checker.<WriteOffResult>callLeader(
+                "d1", (node, callback) -> node.getBroker().writeOff("operator", "d2", "insolvent", callback)));
+        scenario.deliverAllSignals();
+        scenario.runForMs(5_000);
+        if (!confirmed) {
+            scenario.start("d2");
+            restoreOrigin(backup);
+        }
+
+        assertThat(scenario.await(startRevision(0, revision)).getValue().getReservationsList())
+                .singleElement()
+                .returns(Phase.RELEASED, Reservation::getPhase)
+                .returns(!confirmed, Reservation::getNeverConfirmed);
+    }
+
+    private static FeedRevision.Builder createLabelRevision(String name) {
+        return FeedRevision.newBuilder()
+                .setLabels(FeedRevision.Labels.newBuilder().putValues("name", name));
     }
 
     private void restoreOrigin(Snapshot backup) {

@@ -12,6 +12,7 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.FeedStatus;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that need virtual time or lost signals. acceptance/test_feeds.py has the others. */
 class FeedTest {
@@ -41,6 +43,26 @@ class FeedTest {
 
         assertThat(feed.awaitReply(backup).getValue().getPath(0))
                 .isNotIn(link, feed.listLive(false).getFirst().getPath(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revisionCostIsFinalWhileTheReplacedReservationIsReleasing(boolean refunds) {
+        FeedScenario feed = new FeedScenario(1, refunds);
+        long bookedMicros = feed.reserve("feed", createRequest()).getTotalMicros();
+        FeedRevision revision = FeedRevision.newBuilder().setMbps(2_000).build();
+        feed.scenario.dropTypes(Signal.Type.RELEASED);
+        ClientCall<GroupStatus> first = feed.startRevision("upgrade", revision);
+        feed.scenario.runForMs(7_000);
+        long costMicros = first.getValue().getCostMicros();
+        feed.scenario.dropTypes();
+        feed.scenario.runForMs(20_000);
+
+        assertThat(costMicros)
+                .isEqualTo(feed.sumLedgersMicros() - bookedMicros)
+                .isEqualTo(feed.awaitReply(feed.startRevision("upgrade", revision))
+                        .getValue()
+                        .getCostMicros());
     }
 
     @Test

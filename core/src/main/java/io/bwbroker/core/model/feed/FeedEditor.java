@@ -137,10 +137,11 @@ public final class FeedEditor {
         return this;
     }
 
-    /** Applies {@code change}, after the members and releases of its transaction. */
-    public FeedEditor applyChange(FeedChange change, String groupId) {
+    /** Applies {@code change}, which arrived at {@code arrivalMs}, after the members and releases of its transaction. */
+    public FeedEditor applyChange(FeedChange change, String groupId, long arrivalMs) {
         FeedRevision revision = change.getRevision();
         intent.clear().mergeFrom(change.getIntent());
+        feed.setChangedMs(Math.max(feed.getChangedMs(), arrivalMs));
         feed.setReleased(revision.getRelease()
                 || (feed.getReleased() && getState().listBooked().isEmpty()));
         if (!groupId.isEmpty()) {

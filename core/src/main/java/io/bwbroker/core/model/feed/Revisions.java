@@ -1,11 +1,19 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.ReservationRequest;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What the fields of a revision mean. */
 public final class Revisions {
@@ -31,6 +39,24 @@ public final class Revisions {
     /** Returns the ID of {@code revision} in the group {@code groupId}. */
     public static String getRevisionId(FeedRevision revision, String groupId) {
         return revision.hasRevisionId() ? revision.getRevisionId() : getChangeId(groupId);
+    }
+
+    /** Returns {@code Group.digest}. It is stored, and independent of the order of the elements and of their labels. */
+    public static ByteString computeDigest(Collection<String> requestIds, Map<String, FeedRevision> revisionsByFeedId) {
+        if (revisionsByFeedId.isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        Group.Builder canonical = Group.newBuilder().addAllRequestIds(new TreeSet<>(requestIds));
+        new TreeMap<>(revisionsByFeedId).forEach((feedId, revision) -> {
+            FeedRevision.Builder sorted = revision.toBuilder();
+            if (revision.hasLabels()) {
+                sorted.setLabels(FeedRevision.Labels.newBuilder()
+                        .putAllValues(new TreeMap<>(revision.getLabels().getValuesMap())));
+            }
+            canonical.addChanges(FeedChange.newBuilder().setFeedId(feedId).setRevision(sorted));
+        });
+        return ByteString.copyFrom(
+                Hashing.sha256().hashBytes(canonical.build().toByteArray()).asBytes(), 0, Long.BYTES);
     }
 
     /** Returns whether {@code revision} sets labels or limits and nothing else, so that it buys and releases nothing. */
