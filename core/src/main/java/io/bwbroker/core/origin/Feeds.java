@@ -203,9 +203,14 @@ final class Feeds {
         return releasing;
     }
 
-    /** Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it. */
-    LogRecord.Builder createRecord(Reservation reservation) {
-        if (!needsRow(reservation) || (reservation.getNeverConfirmed() && !isListed(reservation))) {
+    /**
+     * Returns a record that stores {@code reservation} with its feed, when its release begins or a recovery returns it.
+     *
+     * @param receipt {@code ReleaseReceipt.feed} in a recovery, and otherwise null
+     */
+    LogRecord.Builder createRecord(Reservation reservation, @Nullable Feed receipt) {
+        boolean hasRow = needsRow(reservation) || (receipt != null && receipt.hasIntent());
+        if (!hasRow || (reservation.getNeverConfirmed() && !isListed(reservation))) {
             return LogRecord.newBuilder().setReservation(reservation);
         }
         Reservation member = migration.assignFeed(reservation);
@@ -215,6 +220,7 @@ final class Feeds {
             return LogRecord.newBuilder().setReservation(member);
         }
         FeedEditor editor = new FeedEditor(getFeed(member));
+        Feed before = editor.getState().feed();
         List<Reservation> replaced = known
                 ? List.of()
                 : addMember(
@@ -225,6 +231,11 @@ final class Feeds {
                         /* confirming= */ false);
         if (!Reservations.isUnreleased(member)) {
             editor.addRelease(member);
+        }
+        if (receipt == null) {
+            editor.updateChangeTime(before, environment.getDomainTimeMs());
+        } else {
+            editor.selectLatestIntent(before, receipt, member.getArrivalMs());
         }
         Event.Builder cause = Event.newBuilder();
         member.getDisruptionsList().stream()

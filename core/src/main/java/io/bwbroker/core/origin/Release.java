@@ -30,7 +30,9 @@ final class Release extends Operation {
 
         @Override
         protected void send() {
-            coordinator.getParticipant().release(local, coordinator.getFeeds().createRecord(reservation));
+            coordinator
+                    .getParticipant()
+                    .release(local, coordinator.getFeeds().createRecord(reservation, /* receipt= */ null));
         }
 
         @Override

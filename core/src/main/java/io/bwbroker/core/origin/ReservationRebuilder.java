@@ -86,7 +86,7 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .setNeverConfirmed(reservation.getNeverConfirmed() || release.getAbandoned())
                     .build();
         }
-        return coordinator.getFeeds().createRecord(reservation);
+        return coordinator.getFeeds().createRecord(reservation, release.getFeed());
     }
 
     /** The replacement {@code local} does not fit yet, but {@code hold} has released the old segment, which its reservation must show. */

@@ -6,18 +6,22 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
@@ -324,6 +328,10 @@ record ReleaseHandler(
                                     : LocalAttempt.parseStored(replacement.getAttempt(), state.getDomainId())
                                             .attempt()
                                             .getRequestId());
+            Feed feed = replacement == null ? findFeed(record) : null;
+            if (feed != null) {
+                receipt.getFeedBuilder().setIntent(feed.getIntent()).setChangedMs(feed.getChangedMs());
+            }
         } else {
             credited.getDisruptionsList().stream()
                     .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))
@@ -349,6 +357,16 @@ record ReleaseHandler(
                             + " s");
         }
         return segment;
+    }
+
+    /** Returns the feed row of the reservation in {@code record}, as it is after that record. */
+    private @Nullable Feed findFeed(LogRecord.Builder record) {
+        Reservation reservation = record.getReservation();
+        return record.hasFeed()
+                ? record.getFeed().getFeed()
+                : log.find(
+                        StoreKeys.createFeedKey(reservation.getCustomer(), Reservations.getFeedId(reservation)),
+                        Feed.parser());
     }
 
     private ReleaseRecord createCreditRecord(LocalAttempt local, Segment segment) {

@@ -18,12 +18,16 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedRestoreTest {
@@ -282,6 +286,57 @@ class FeedRestoreTest {
                 .singleElement()
                 .returns(Phase.RELEASED, Reservation::getPhase)
                 .returns(!confirmed, Reservation::getNeverConfirmed);
+    }
+
+    /** The primary and the backup return from different neighbours, and so in any order. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomRevisionsKeepTheirOutcomesAcrossRestore(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Snapshot> backups = new ArrayList<>(List.of(scenario.createSnapshot("d0")));
+        reserve("feed", scenario.createRequest(1_000).toBuilder().setStartS(FeedScenario.START_S));
+        List<FeedRevision> revisions = new ArrayList<>();
+        Map<Integer, Long> expectedCostsMicrosByIndex = new LinkedHashMap<>();
+        for (int index = 0; index < 6; index++) {
+            backups.add(scenario.createSnapshot("d0"));
+            revisions.add(createRandomRevision(random));
+            GroupStatus result = reviseFeed(index, revisions.getLast());
+            if (result.getReservationsCount() > 0) {
+                expectedCostsMicrosByIndex.put(index, result.getCostMicros());
+            }
+        }
+        if (random.nextInt(4) == 0) {
+            this.<FeedStatus>callOrigin((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
+        }
+        List<Object> expected = describeFeed();
+
+        restoreOrigin(backups.get(random.nextInt(backups.size())));
+
+        assertThat(describeFeed()).as("revisions=%s", revisions).isEqualTo(expected);
+        expectedCostsMicrosByIndex.forEach((index, costMicros) -> assertThat(
+                        reviseFeed(index, revisions.get(index)).getCostMicros())
+                .isEqualTo(costMicros));
+        assertThat(describeFeed()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("simulation.seedCount", 100));
+    }
+
+    private static FeedRevision createRandomRevision(SplittableRandom random) {
+        FeedRevision.Builder revision = FeedRevision.newBuilder();
+        switch (random.nextInt(5)) {
+            case 0 -> revision.setExtendS(1_800);
+            case 1 -> revision.setStartS(FeedScenario.START_S + 1_800L * random.nextInt(4));
+            case 2 -> revision.setDurationS(1_800L * random.nextInt(1, 4));
+            case 3 -> revision.setMbps(1_000L * random.nextInt(1, 4));
+            default -> {}
+        }
+        if (random.nextBoolean()) {
+            revision.setBackup(random.nextBoolean());
+        }
+        return revision.build();
     }
 
     private static FeedRevision.Builder createLabelRevision(String name) {

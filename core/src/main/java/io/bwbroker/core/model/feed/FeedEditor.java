@@ -66,6 +66,9 @@ public final class FeedEditor {
         if (member.hasIntent()) {
             if (member.getArrivalMs() > feed.getChangedMs()) {
                 intent.clear().mergeFrom(member.getIntent());
+                if (Reservations.isCommitting(member)) {
+                    feed.setRecoveredIntentMs(member.getArrivalMs());
+                }
             }
         } else if (!Reservations.isPrimary(member)) {
             addBackup(member, old == null ? member : old);
@@ -135,6 +138,28 @@ public final class FeedEditor {
             }
         }
         return this;
+    }
+
+    /**
+     * Corrects the intent after a recovered record was added to {@code before}, because records return in any order.
+     *
+     * @param receipt {@code ReleaseReceipt.feed}, which is empty for a commit
+     * @param arrivalMs the arrival time of the record's reservation
+     */
+    public void selectLatestIntent(Feed before, Feed receipt, long arrivalMs) {
+        if (receipt.hasIntent() && receipt.getChangedMs() >= feed.getChangedMs()) {
+            intent.clear().mergeFrom(receipt.getIntent());
+            feed.setChangedMs(receipt.getChangedMs()).setRecoveredIntentMs(receipt.getChangedMs());
+        } else if (Math.max(receipt.getChangedMs(), arrivalMs) <= before.getRecoveredIntentMs()) {
+            intent.clear().mergeFrom(before.getIntent());
+        }
+    }
+
+    /** Advances {@code changed_ms} to at least {@code nowMs} if the intent differs from that of {@code before}. */
+    public void updateChangeTime(Feed before, long nowMs) {
+        if (!intent.build().equals(before.getIntent())) {
+            feed.setChangedMs(Math.max(feed.getChangedMs() + 1, nowMs));
+        }
     }
 
     /** Applies {@code change}, which arrived at {@code arrivalMs}, after the members and releases of its transaction. */
