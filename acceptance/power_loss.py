@@ -1,4 +1,4 @@
-"""Discards the unsynced writes of all nodes at once, under load. CI does not run it, because it mounts a loop device as root.
+"""Discards the unsynced writes of all nodes at once, under load. CI omits it, since it mounts a loop device.
 
     scripts/check-acceptance acceptance.power_loss
 

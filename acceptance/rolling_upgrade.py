@@ -1,4 +1,4 @@
-"""Upgrades a federation from an earlier release under load. CI does not run it, because it needs a build of that release.
+"""Upgrades a federation from an earlier release under load. CI omits it, since it needs a build of that release.
 
     OLD_LAUNCHER=CHECKOUT/bwbroker scripts/check-acceptance acceptance.rolling_upgrade
 """
@@ -9,7 +9,7 @@ from unittest import mock
 
 from acceptance import test_change_faults
 from acceptance.case import FaultTestCase
-from acceptance.cluster import Node, signal_nodes
+from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
 from acceptance.disruption_workload import DisruptionWorkload
 from acceptance.times import wait_until
@@ -21,6 +21,8 @@ class RollingUpgradeTest(FaultTestCase):
     workload: DisruptionWorkload
 
     def setUp(self) -> None:
+        # The launcher may have to build first, which must not happen while nodes are down.
+        self.assertEqual(run_command("--version").returncode, 0)
         with mock.patch("acceptance.cluster.LAUNCHER", os.environ["OLD_LAUNCHER"]):
             super().setUp()
 

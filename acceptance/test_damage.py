@@ -11,7 +11,7 @@ from acceptance.topology import create_domain, create_link
 
 
 def damage_first_block(node: Node) -> None:
-    """Flips a bit near the start of the largest table file, which has the blocks because they are not compressed yet."""
+    """Flips a bit near the start of the largest table file, which has the uncompressed blocks."""
     with max(node.data_directory.glob("store/*/*.sst"), key=lambda file: file.stat().st_size).open("r+b") as file:
         content = file.read()
         assert b"nameblocks" in content, f"file={file.name} has another column family name in its properties"
