@@ -154,7 +154,7 @@ def change_reservations(cluster: ReleaseCluster, prefix: str, day: int) -> None:
     cluster.call_operator("middle", "PUT", f"outages/{prefix}", period | {"link": "middle-south"})
     wait_until(
         "the outage reaches the origin",
-        lambda: north.call_until_final("GET", f"{prefix}-impaired").body["state"] == "impaired",
+        lambda: bool(north.call_until_final("GET", f"{prefix}-impaired").body["state"] == "impaired"),
     )
 
 

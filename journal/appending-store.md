@@ -1,5 +1,7 @@
 # A store that appends
 
+[ledger.md](ledger.md) has replaced this design.
+
 ## Problem
 
 The store cost 39 µs per setup on each of 20 replicas, and its lookups were 18% of a hot leader (roofline.md). At 15,000 to 40,000 setups/s
