@@ -296,7 +296,9 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         long startS = last == null ? feed.getIntent().getEndS() : last.getEndS();
         if (last == null) {
             last = Iterables.getLast(feed.listBooked(base.getLegId()), null);
-            startS = last != null && hasOwnTime(base) ? last.getEndS() : startS;
+            if (last != null && (hasOwnTime(base) || overlapsLeg(feed.listBooked(base.getLegId()), request, startS))) {
+                startS = last.getEndS();
+            }
         }
         if (last == null
                 || feed.feed().getReleased()
@@ -366,6 +368,12 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         + (request.hasDurationS()
                                 ? request.getDurationS()
                                 : RequestSyntax.computeDurationS(startS, request.getEndS())));
+    }
+
+    /** Returns whether {@code extension} would buy time that {@code leg} already has, if it started at {@code startS}. */
+    private static boolean overlapsLeg(List<Reservation> leg, ReservationRequest extension, long startS) {
+        long endS = extension.hasDurationS() ? startS + extension.getDurationS() : extension.getEndS();
+        return leg.stream().anyMatch(booked -> booked.getStartS() < endS && startS < booked.getEndS());
     }
 
     /** Returns whether the leg of {@code member} was booked for another time than the reservation that it is diverse from. */

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
@@ -10,7 +11,9 @@ import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -18,6 +21,8 @@ import java.util.function.Function;
 public record CheckedFederation(Federation federation, FederationModel model, CheckedClient client) {
     /** The third promise. */
     public static final long HOLD_RELEASE_TIMEOUT_MS = 10_000;
+
+    private static final long REROUTE_TIMEOUT_MS = 1_000;
 
     private static final long REPLICATION_TIMEOUT_MS = 1_000;
 
@@ -38,19 +43,55 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
         federation.heal();
         Scheduler scheduler = federation.getScheduler();
         scheduler.runForMs(HOLD_RELEASE_TIMEOUT_MS);
+        // An origin retries a reroute whenever it becomes affordable, so one may have just started. It gets its own
+        // deadline.
+        Set<String> recentIds = listRecentRerouteIds();
+        String unfinished = findUnfinished(recentIds);
+        if (unfinished == null && findUnfinished(Set.of()) != null) {
+            scheduler.runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
+            unfinished = findUnfinished(Set.of());
+        }
+        verify(unfinished == null, "%s", unfinished);
         for (DomainModel domain : model.getDomains()) {
-            verify(domain.listHolds().isEmpty(), "%s has leaked the holds %s", domain.getId(), domain.listHolds());
-            for (Reservation reservation : domain.getReservations().values()) {
-                verify(
-                        !Outcomes.isPending(reservation) && reservation.getPhase() != Reservation.Phase.RELEASING,
-                        "%s has not finished %s",
-                        domain.getId(),
-                        reservation);
-                LedgerChecker.checkOutcome(model, domain.getId(), reservation);
-            }
+            domain.getReservations().values().forEach(row -> LedgerChecker.checkOutcome(model, domain.getId(), row));
         }
         client.checkAllAnswered();
         checkReplicasAgree();
+    }
+
+    /** Returns the reservation IDs of the reroutes of the last {@link #REROUTE_TIMEOUT_MS}, and of what they replace. */
+    private Set<String> listRecentRerouteIds() {
+        long minArrivalMs = Scheduler.EPOCH_MS + federation.getScheduler().getTimeUs() / 1000 - REROUTE_TIMEOUT_MS;
+        Set<String> ids = new HashSet<>();
+        for (DomainModel domain : model.getDomains()) {
+            domain.getReservations().forEach((id, row) -> {
+                if (row.getRequest().getReroute() && row.getArrivalMs() >= minArrivalMs) {
+                    ids.add(id);
+                    ids.add(CheckedClient.getReservationId(
+                            domain.getId(), row.getRequest().getReplaces()));
+                }
+            });
+        }
+        return ids;
+    }
+
+    /** Describes a hold or an unfinished reservation whose reservation ID is not in {@code excludedIds}, or returns null. */
+    private String findUnfinished(Set<String> excludedIds) {
+        for (DomainModel domain : model.getDomains()) {
+            for (Hold hold : domain.listHolds()) {
+                if (!excludedIds.contains(hold.getAllocation().getReservationId())) {
+                    return domain.getId() + " has leaked the hold " + hold;
+                }
+            }
+            for (Map.Entry<String, Reservation> entry : domain.getReservations().entrySet()) {
+                Reservation row = entry.getValue();
+                if ((Outcomes.isPending(row) || row.getPhase() == Reservation.Phase.RELEASING)
+                        && !excludedIds.contains(entry.getKey())) {
+                    return domain.getId() + " has not finished " + row;
+                }
+            }
+        }
+        return null;
     }
 
     /** Follows {@link #healAndCheckProgress} in a run without a rollback. */

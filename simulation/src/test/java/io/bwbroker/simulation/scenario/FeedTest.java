@@ -66,6 +66,18 @@ class FeedTest {
     }
 
     @Test
+    void extensionOfBackupBeyondTheFeedBuysNoTimeTwice() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.reserve("feed", createRequest());
+        feed.reserve("backup", createRequest().setDiverseFrom("feed").setStartS(START_S + 1));
+        Reservation first = feed.extend("first", "backup");
+        feed.<Reservation>call("d0", (broker, callback) -> broker.release(CUSTOMER, "backup", callback))
+                .getValue();
+
+        assertThat(feed.extend("second", "first").getStartS()).isEqualTo(first.getEndS());
+    }
+
+    @Test
     void successiveReroutesShareOneBudget() {
         FeedScenario feed = new FeedScenario(3, true);
         feed.setRateFactor("b", 2);
