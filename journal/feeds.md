@@ -71,3 +71,23 @@ store. `9cf586d` stores them once. The load also differed between the runs. A no
 
 **The busiest border of the preset `medium`**, with 600 feeds. Of the 269 that crossed it, 170 stayed impaired under the default limit. After revisions
 to `reroute_percent: 50`, none was left within 3.2 s.
+
+## Feeds after a restore
+
+A fault test on six machines, at `c103639` with 80,000 feeds, restored an origin from an old backup and found wrong answers. The only simulation test of
+that case had waited for the repeated `COMMIT`s before it read the feed, and had retried revisions that no later one contradicted.
+
+| Wrong answer | Cause | Fix |
+| --- | --- | --- |
+| 5 of 533 releases of a feed left a reservation booked, and a feed with a booked primary showed `released` | A recovered reservation joined its feed only after its repeated `COMMIT` | `2e5bc22`: it joins when it is adopted, and calls wait for it |
+| Retries of confirmed revisions got 400, 409 or 422, and changed 15 feeds again | The rebuilt group did not know its parameters, so the retry was planned as new | `bda3389`: the receipt has a digest of the call, and the IDs that it releases |
+| 69 retries got no outcome within 5 s | In the simulation, a member that a write-off had ended counted as "being recovered" for ever | `bda3389` |
+| 32 of about 8,000 revisions had another `cost_micros` on retry | A `releasing` reservation lacked its replacement credits | `bda3389`: the origin computes them from the offers |
+
+The receipt could have carried the whole revisions instead of a digest. But the receipts of a path must fit in 16 KiB, and each revision of a group can
+have kilobytes of labels. So the retry supplies the labels and limits, and they apply only if the feed has not changed since. Storing the first
+`cost_micros` would also have made it stable, but at the wrong value.
+
+With those fixes, 48 of 300 random sequences of six revisions still came back with a wrong interval or backup, 3 of them in unreleased feeds. The legs return
+from different neighbours, so an early release could be applied after a later revision. Release times have a resolution of one second and cannot order
+them. Since `2f3eec7` the origin's release receipt has the feed's intent and its time, and all 300 pass. The test on six machines was not part of these measurements.
