@@ -56,3 +56,19 @@ Probes add no backlog, so credit cannot pace them, and their delay-based window 
 - A report is a `BorderMessage`, which `afa51d9` ignores. It would log each signal of an unknown type as rejected.
 - Credit is keyed by the domains that lead to the congested one. A key of the neighbour alone would let a hub two hops away block every route through that neighbour.
 - `frozen-cores` stops processes. We did not use a real-time thread that occupies a core, because the guest's scheduler can move the nodes off that core, and cannot when the host takes it.
+
+## Second comparison
+
+`scripts/bench-overload 3 6` with a capacity run of 80,000 setups, on `90d6386` and on the same commit with the windows of `ce68019`. Both had the new `Retry-After`. The runs alternated on
+a machine whose load average was 45 to 80 before each. Nothing was refused.
+
+| | Windows | Final credit |
+| --- | --- | --- |
+| Capacity, setups/s | **16,898; 18,644** | 11,243; 11,304 |
+| Time over what that capacity allows | 1.38; 1.39 | 1.47; 1.78 |
+| Nodes' cores during the peak | 14; 18 | 9; 12 |
+| Second customer's p99, ms | 1,976; 1,262 | 2,648; 3,043 |
+| Elections | 1; 0 | 0; 0 |
+
+**The windows won.** The first credit had matched their capacity, so the limit on undecided holds is the likely cause: it follows the measured rate, and so takes delay for
+congestion after all. That was not confirmed, and neither design ran this comparison on a quiet machine. Neither reaches the goals of 1.15 and 250 ms.
