@@ -68,6 +68,9 @@ The first curve (`44494dc`) settled at 9 ms. In one run each of `scripts/bench-c
 Batched reads save CPU, but a setup waits for about twenty of them, so at 4 ms the latency limits a closed loop. That does not explain the turn after those, which had only 10,100/s without batching.
 A run of 600,000 setups on another machine had no such drop. No variant served 26,000/s on the shared machine.
 
+`333907d` reads at most every tenth of the delay above 11 ms. Batched reads lower the pressure that triggers them, so it also smooths the pressure over two periods.
+**Neither it nor `8de416a` was measured on an idle machine.** Beside other builds, two runs had capacities of 19,300 and 21,300/s at about 1,000 µs per setup. Their kickoffs had a p99 of 140 ms on 9.0 cores, and of 46 ms on 14.2.
+
 ## The hub's flags
 
 Without them `afa51d9` had 13,500 and 12,900/s instead of 14,400 and 13,900, so **removing them cost about 6% of the capacity**. With flat records, a young generation of 64 MiB for all nodes gave 24,500/s against 24,100, which is not worth 7 GiB.
