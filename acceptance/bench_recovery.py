@@ -14,7 +14,7 @@ from acceptance.topology import Topology, create_domain, create_link, create_sit
 CAPACITY_MBPS = 1_000_000_000
 CHAIN = Topology(
     [create_domain(domain_id, 3, 1000, 1000) for domain_id in "abc"],
-    [create_link(f"{a}-{b}", a, b, b, CAPACITY_MBPS) for a, b in ("ab", "bc")],
+    [create_link(f"{a}-{b}", a, b, b, CAPACITY_MBPS) for a, b in (("a", "b"), ("b", "c"))],
     [create_site("stadium-1", "a", CAPACITY_MBPS), create_site("studio-1", "c", CAPACITY_MBPS)],
 )
 RECOVERY_TIMEOUT_S = 600

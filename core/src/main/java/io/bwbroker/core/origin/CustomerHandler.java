@@ -17,6 +17,7 @@ import io.bwbroker.proto.ReservationRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls of customers. Every answer that is derived from the state waits for a barrier. */
@@ -268,8 +269,10 @@ public final class CustomerHandler {
             coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
                     .build());
         }
-        call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(
-                getExisting(key).toBuilder().setReleasePending(true).build())));
+        call.onTimeout(() -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key).toBuilder()
+                .setReleasePending(Stream.of(key, Reservations.createKey(present))
+                        .anyMatch(part -> getExisting(part).getPhase() != Reservation.Phase.RELEASED))
+                .build())));
         awaitRelease(
                 Reservations.createKey(present),
                 call,

@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
@@ -165,6 +167,8 @@ final class GroupSetup {
                     && reorderCount++ < MAX_REORDER_COUNT) {
                 moveToFront(slot);
                 restartAfter(0);
+                // With replaced reservations, only holds show whether the new order fits.
+                dryRun = replacedLoads.isEmpty();
             } else {
                 transaction.refuse(slot.member, refused, byOrigin);
             }
@@ -243,8 +247,16 @@ final class GroupSetup {
         this.diversity = new Diversity(coordinator.getFeeds(), reservations, releasedIds);
         for (Slot slot : slots) {
             for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
-                slot.primaries.add(slots.get(reservations.indexOf(primary)));
-                slot.primaries.getLast().hasBackup = true;
+                Slot primarySlot = slots.get(reservations.indexOf(primary));
+                // Backups of a released primary can name each other. They are diverse whichever is routed first.
+                if (!Iterables.contains(
+                        Traverser.<Slot>forGraph(other -> other.primaries).breadthFirst(primarySlot), slot)) {
+                    slot.primaries.add(primarySlot);
+                    primarySlot.hasBackup = true;
+                } else if (!primarySlot.primaries.contains(slot)) {
+                    primarySlot.primaries.add(slot);
+                    slot.hasBackup = true;
+                }
             }
         }
     }

@@ -60,7 +60,7 @@ record ReleaseHandler(
             return;
         }
         if (segment.hasReleasedAtS()) {
-            segment = storeLateReceipts(segment, receipts);
+            segment = storeLateReceipts(segment, receipts, disruptions);
         } else {
             Hold replacement = findCommittedReplacement(segment.getHold());
             segment = freeAllocation(
@@ -284,7 +284,7 @@ record ReleaseHandler(
     }
 
     /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from their receipts. */
-    private Segment storeLateReceipts(Segment segment, List<ByteString> receipts) {
+    private Segment storeLateReceipts(Segment segment, List<ByteString> receipts, List<Disruption> disruptions) {
         List<ByteString> allReceipts =
                 ReceiptSealer.limitSize(Stream.concat(segment.getReleaseReceiptsList().stream(), receipts.stream())
                         .distinct()
@@ -292,6 +292,19 @@ record ReleaseHandler(
         Segment.Builder builder = segment.toBuilder().clearAwaitsUpstreamRelease();
         allReceipts.stream().skip(segment.getReleaseReceiptsCount()).forEach(builder::addReleaseReceipts);
         Segment updated = builder.build();
+        List<Disruption> writeOffs = disruptions.stream()
+                .filter(disruption -> !disruption.getWrittenOffDomain().isEmpty()
+                        && !segment.getDisruptionsList().contains(disruption))
+                .toList();
+        if (segment.getCreditPending()
+                && !writeOffs.isEmpty()
+                && segment.getDisruptionsCount() < Disruptions.MAX_COUNT) {
+            // The origin dates the write-off of an unconfirmed request back to its start.
+            updated = Billing.addDisruptionCredits(
+                    builder.addDisruptions(writeOffs.getFirst()).build(),
+                    List.of(segment.getHold().getOffer()),
+                    segment.getReleasedAtS());
+        }
         if (updated.equals(segment)) {
             return segment;
         }
