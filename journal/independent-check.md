@@ -4,7 +4,7 @@
 
 `bwbroker audit`, the simulation and the fault scenarios were written alongside the product and use its client and its
 types. A misreading of the interface that they share cannot fail any of them. A model that wrote none of the product wrote
-`acceptance/` from the brief, the interface and the docs. It had also read the origin's request handling and the billing code.
+`acceptance/` from the requirements, the interface and the docs. It had also read the origin's request handling and the billing code.
 
 ## Method
 
@@ -68,11 +68,11 @@ A model that wrote none of `5dea8b6..9ad57b6` read that diff and added `test_rec
 
 | Promise about an origin failover | Source | Check |
 | --- | --- | --- |
-| Committed plus held load stays within capacity. | Brief | `check_capacity` |
-| A 201 follows the commit in every domain, and survives. | Brief | `check_durability` |
-| Holds end within 10 s of the domains being reachable. | Brief | `check_holds`; the origin's inherited holds after each outage |
-| One charge per domain if confirmed, none if refused. A charge anywhere means that the request will be confirmed. | Brief, guarantees | `check_charges` |
-| A retry returns the same outcome. A request that got 202 is not lost, and one that got 201 is never pending. | Brief, rules 6 and 7 | `check_idempotence` |
+| Committed plus held load stays within capacity. | README | `check_capacity` |
+| A 201 follows the commit in every domain, and survives. | README | `check_durability` |
+| Holds end within 10 s of the domains being reachable. | README | `check_holds`; the origin's inherited holds after each outage |
+| One charge per domain if confirmed, none if refused. A charge anywhere means that the request will be confirmed. | README, guarantees | `check_charges` |
+| A retry returns the same outcome. A request that got 202 is not lost, and one that got 201 is never pending. | README, rules 6 and 7 | `check_idempotence` |
 | A pending request finishes without the client. | Interface | `complete_record` |
 | Recovery has no deadline: the request stays pending with its holds. | Rule 8 | GET 6 s into the outage |
 | A recovered attempt respects `max_price_micros`, which is inclusive. | Interface, rule 8 | Totals recomputed from the tariffs |
@@ -122,8 +122,8 @@ machines and the faults, for 230 s:
 
 | Promise | Source | Check on the ring |
 | --- | --- | --- |
-| Capacity, durable confirmation, one charge per domain, idempotent retries, no false `capacity` refusal | Brief, guarantees | `promises.py` |
-| Holds end within 10 s | Brief | Every domain's holds, listed every 0.15 s in both federations |
+| Capacity, durable confirmation, one charge per domain, idempotent retries, no false `capacity` refusal | README, guarantees | `promises.py` |
+| Holds end within 10 s | README | Every domain's holds, listed every 0.15 s in both federations |
 | One winner among replacements; a group has one outcome | API | `change_promises.py` |
 | Nothing is sold in an outage; what it affects is rerouted or reported; events are complete and in order | Disruptions | `disruption_promises.py` |
 | Extensions keep the path and bandwidth, and follow each other without a gap or an overlap | Interface | Added for this run, on undisturbed chains |
@@ -193,4 +193,4 @@ since a lower one would also lower each customer's share. A JVM was not measured
 usually costs more. The assertion is unchanged. After each partition the test now also books a feed on a route with a cheaper alternative, declares an outage on it, and waits until it is replaced. Five runs then had 4 to 9.
 
 `test_partitions` requires an `unreachable` refusal from a partition of 6 s, which was 2 s longer than the deadline. Since `403b474` the partitions just before it extend the deadline to as much as 8 s, and one run had
-only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer. A reviewer noted that nothing then bounded the deadline, so `DeadlineTest` does.
+only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer. Nothing then bounded the deadline, so `DeadlineTest` does.

@@ -67,7 +67,7 @@ same verdict on `max_price_micros`. The queueing model of the design put the gai
 
 ## Checking two rounds as built (76e6ee9)
 
-The checker did not write the change. The invariant "a charge follows the origin's committed decision" gave way to these:
+The invariant "a charge follows the origin's committed decision" gave way to these:
 `COMMIT` or a charge needs every hold committed; a request has one such attempt; no domain drops its hold; the origin's
 outcome names it; `ABORT` needs the origin's hold to be gone from its committed state.
 
