@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from typing import Any
 
 from acceptance.case import ClusterTestCase, create_request_id
-from acceptance.operator_calls import call_operator, declare_outage, read_events, withdraw_outage
+from acceptance.operator_calls import call_operator, declare_outage, read_events, withdraw_outage, terminate_reservation
 from acceptance.times import DAY_S, HOUR_S, format_time, parse_time, wait_until
 from acceptance.topologies import create_topology
 from acceptance.topology import Json, create_domain, create_link, create_site
@@ -154,6 +154,17 @@ class RevisionTest(FeedTestCase):
         self.assertEqual(self.call_api(200, "GET", f"feeds?label=notes:{self.feed_id}")["feeds"], [feed])
         self.assertEqual(self.origin.read_pages(f"label=notes:{self.feed_id}"), [feed["reservations"]])
         self.assertEqual(self.revise_feed(duration_s=5400)["net_micros"], HOUR_MICROS + 3 * 2 * 1800)
+
+    def test_backups_of_a_released_primary_move_and_stay_diverse(self) -> None:
+        primary = self.book_feed()
+        first = self.book_backup()
+        self.assert_call(200, "DELETE", primary["request_id"])
+        second = self.assert_confirmed(diverse_from=first["request_id"])
+        self.assert_status(terminate_reservation(self.cluster, self.origin.id, first["reservation_id"]), 200)
+        self.assert_confirmed(diverse_from=second["request_id"])
+        self.revise_feed(start=format_time(self.start_s + 18_000))
+        links = [link for reservation in self.get_feed()["reservations"] for link in reservation["path"]]
+        self.assertEqual(sorted(links), sorted(set(links)))
 
     def test_delay_pays_no_time_twice(self) -> None:
         self.set_terms("abz", refund_tiers=[{"refund_percent": 0}])
