@@ -91,7 +91,7 @@ public final class Coordinator implements OriginListener {
         this.log = log;
         this.scheduler = scheduler;
         this.environment = environment;
-        this.flowControl = new FlowControl(state, scheduler, options);
+        this.flowControl = new FlowControl(state, scheduler, environment, options);
         this.progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
         this.participant =
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
@@ -115,11 +115,6 @@ public final class Coordinator implements OriginListener {
         } else if (operation != null) {
             operation.onSignal(signal.toMessage());
         }
-    }
-
-    @Override
-    public void onCredits(Map<List<String>, Integer> creditsByPrefix, boolean congested) {
-        flowControl.setCredits(creditsByPrefix, congested);
     }
 
     RequestResolver getResolver() {

@@ -152,8 +152,7 @@ public final class CustomerHandler {
     private void startSetup(
             String customer, String requestId, ReservationRequest request, PendingCall<Reservation> call) {
         Runnable retry = () -> reserve(customer, requestId, request, call);
-        if (coordinator.getFlowControl().queueBehindEarlierSetups(call, customer, request.getDestination(), retry)
-                || awaitRecoveredMembers(customer, RequestSyntax.findReferencedId(request), call, retry)) {
+        if (awaitRecoveredMembers(customer, RequestSyntax.findReferencedId(request), call, retry)) {
             return;
         }
         Reservation reservation = resolver.resolve(customer, requestId, request);

@@ -1,55 +1,37 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
-import io.bwbroker.core.signalling.CreditExchange;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Reservation;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a request may start at its origin, before anything is recorded or held. See docs/overload.md. */
 final class FlowControl {
+    /** An origin with fewer active requests causes no overload, so it ignores its windows. */
+    private static final int MIN_CONCURRENCY = 8;
+    /** Quotes have this fraction of the largest window of setups. */
+    private static final int QUOTE_WINDOW_DIVISOR = 4;
+
     private final DomainState state;
     private final Scheduler scheduler;
-    private final RequestQueue queue;
+    private final BrokerEnvironment environment;
+    private final BrokerOptions options;
+    private final Map<String, RequestQueue> setupQueuesByDestination = new HashMap<>();
+    private final Map<String, RequestQueue> quoteQueuesByDestination = new HashMap<>();
     private final RefusalBudget refusalBudget = new RefusalBudget();
-    private boolean congested;
+    private int activeCount;
 
-    FlowControl(DomainState state, Scheduler scheduler, BrokerOptions options) {
+    FlowControl(DomainState state, Scheduler scheduler, BrokerEnvironment environment, BrokerOptions options) {
+        this.environment = environment;
         this.state = state;
         this.scheduler = scheduler;
-        this.queue = new RequestQueue(scheduler, options.shedThreshold());
-        queue.setCredits(Map.of(List.of(state.getDomainId()), CreditExchange.MIN_HOLD_LIMIT));
-    }
-
-    void setCredits(Map<List<String>, Integer> creditsByPrefix, boolean congested) {
-        this.congested = congested;
-        queue.setCredits(creditsByPrefix);
-    }
-
-    /** Returns whether a domain limits any route of this origin. */
-    boolean isCongested() {
-        return congested;
-    }
-
-    /**
-     * Queues or sheds {@code call} and returns true if earlier setups toward {@code destinationSite} are waiting. A request is
-     * thus not resolved before a wait, only to be resolved again after it.
-     */
-    boolean queueBehindEarlierSetups(PendingCall<?> call, String customer, String destinationSite, Runnable retry) {
-        if (!queue.hasWaiters() || call.hasPermit() || destinationSite.isEmpty()) {
-            return false;
-        }
-        RequestQueue.Flow flow = queue.getFlow(customer, findDomain(destinationSite), /* quotes= */ false);
-        if (!flow.hasWaiters()) {
-            return false;
-        }
-        flow.queueRequest(call, 1, retry);
-        return true;
+        this.options = options;
     }
 
     /**
@@ -66,7 +48,16 @@ final class FlowControl {
             call.fail(Reply.Kind.OVERLOADED, "too many requests of this customer were refused; nothing was recorded");
             return null;
         }
-        return getFlow(reservation, /* quotes= */ false).admitRequest(call, weight, retry);
+        return getSetupQueue(findDestination(reservation)).admitRequest(call, reservation.getCustomer(), weight, retry);
+    }
+
+    /** Returns whether setups wait for any window. */
+    boolean isCongested() {
+        return setupQueuesByDestination.values().stream().anyMatch(RequestQueue::hasWaiters);
+    }
+
+    int getTargetDelayMs() {
+        return options.targetDelayMs();
     }
 
     void countRefusal(String customer) {
@@ -78,7 +69,8 @@ final class FlowControl {
             PendingCall<?> call, Reservation reservation, int weight, Runnable retry) {
         RequestQueue.Permit permit = call.takePermit();
         if (permit == null) {
-            permit = getFlow(reservation, /* quotes= */ true).admitRequest(call, weight, retry);
+            permit = getQuoteQueue(findDestination(reservation))
+                    .admitRequest(call, reservation.getCustomer(), weight, retry);
         }
         if (permit != null) {
             call.attachPermit(permit);
@@ -88,16 +80,39 @@ final class FlowControl {
 
     /** Returns a permit at once, for setups that are already recorded: work in progress goes first. */
     RequestQueue.Permit admitRecordedSetups(Reservation reservation, int weight) {
-        return getFlow(reservation, /* quotes= */ false).createPermit(weight);
+        return getSetupQueue(findDestination(reservation)).createPermit(reservation.getCustomer(), weight);
     }
 
-    private RequestQueue.Flow getFlow(Reservation reservation, boolean quotes) {
-        return queue.getFlow(reservation.getCustomer(), findDomain(reservation.getDestination()), quotes);
+    long getLocalTimeMs() {
+        return environment.getLocalTimeMs();
+    }
+
+    void addActiveCount(int change) {
+        activeCount += change;
+    }
+
+    boolean isBelowMinConcurrency() {
+        return activeCount < MIN_CONCURRENCY;
+    }
+
+    private RequestQueue getSetupQueue(String destination) {
+        RequestQueue queue = setupQueuesByDestination.get(destination);
+        if (queue == null) {
+            queue = new RequestQueue(scheduler, this, options.shedThreshold(), null);
+            setupQueuesByDestination.put(destination, queue);
+        }
+        return queue;
+    }
+
+    private RequestQueue getQuoteQueue(String destination) {
+        int maxWindowSize = Math.ceilDiv(options.shedThreshold(), QUOTE_WINDOW_DIVISOR);
+        return quoteQueuesByDestination.computeIfAbsent(
+                destination, _ -> new RequestQueue(scheduler, this, maxWindowSize, getSetupQueue(destination)));
     }
 
     /** The site of a recorded request may have left the directory. */
-    private String findDomain(String site) {
-        String domain = state.getConfig().getTopology().findSiteDomain(site);
+    private String findDestination(Reservation reservation) {
+        String domain = state.getConfig().getTopology().findSiteDomain(reservation.getDestination());
         return domain == null ? state.getDomainId() : domain;
     }
 }

@@ -179,6 +179,7 @@ abstract class Negotiation extends Operation {
 
     @Override
     final void onSignal(Signal signal) {
+        permit.recordSignal();
         switch (signal.getType()) {
             case BUSY, QUEUED, OVERLOADED -> recordObstacle(signal);
             default -> {}
@@ -202,7 +203,6 @@ abstract class Negotiation extends Operation {
 
     /** Returns a new attempt on the current route, whose signals come to this operation. */
     final LocalAttempt createAttempt() {
-        permit.setRoute(route.domains());
         Attempt attempt = Attempt.newBuilder()
                 .setTerm(coordinator.getLog().getTerm())
                 .setSequence(coordinator.takeSequence())
@@ -252,6 +252,17 @@ abstract class Negotiation extends Operation {
             search.addUnreachableBorder(route, refusal.getDomain());
             tryNextRoute();
         }
+    }
+
+    /** Reports that the whole of the current route has answered {@code answered}, without a wait for other holds. */
+    final void recordRoundTrip(OpenSignal answered) {
+        long nowMs = coordinator.getMonotonicMs();
+        long lastSendMs = answered.getLastSendMs();
+        // A prompt answer to a repeated signal means that the first was lost, which says nothing about load.
+        if (answered.getFirstSendMs() == lastSendMs || nowMs - lastSendMs >= permit.getTargetMs()) {
+            permit.recordRoundTrip(route, nowMs - answered.getFirstSendMs());
+        }
+        answered.recordAnswer(nowMs);
     }
 
     final void markReachable() {
@@ -310,7 +321,9 @@ abstract class Negotiation extends Operation {
     }
 
     private void recordObstacle(Signal signal) {
-        if (signal.getType() != Signal.Type.OVERLOADED && signal.hasRefusal()) {
+        if (signal.getType() == Signal.Type.OVERLOADED) {
+            permit.recordOverload();
+        } else if (signal.hasRefusal()) {
             contention = signal.getRefusal();
         }
         if (signal.getTransient()) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
 public final class PendingCalls {
-    /** After {@link PendingCall#onTimeout} has run, the time for the barrier that its answer waits for. */
     private static final long BARRIER_TIMEOUT_MS = 900;
 
     /** One waiting call. All answers but the first are ignored. */
@@ -86,10 +85,6 @@ public final class PendingCalls {
             if (!isOpen()) {
                 newPermit.release();
             }
-        }
-
-        boolean hasPermit() {
-            return permit != null;
         }
 
         RequestQueue.@Nullable Permit takePermit() {

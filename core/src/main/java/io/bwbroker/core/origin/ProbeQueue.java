@@ -1,22 +1,26 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.state.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Limits the open probes toward one destination. A probe uses the credit of its request, but adds nothing to a domain's backlog,
- * so the probes of a race would otherwise queue in slow domains, ahead of the signals that resolve the holds.
+ * Limits the open probes toward one destination. The probes of a race would otherwise queue in slow domains, ahead of
+ * the signals that resolve the holds. They have a window of their own, because they wait for no replication.
  */
 final class ProbeQueue {
-    private static final int MAX_OPEN_COUNT = 8;
+    /** It doubles with each prompt round trip. */
+    private static final int INITIAL_WINDOW_SIZE = 4;
 
     private final Scheduler scheduler;
+    private final CongestionWindow window;
     private final SequencedSet<Setup> waiters = new LinkedHashSet<>();
     private int openCount;
 
-    ProbeQueue(Scheduler scheduler) {
+    ProbeQueue(Scheduler scheduler, int maxWindowSize, int targetDelayMs) {
         this.scheduler = scheduler;
+        this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize, targetDelayMs);
     }
 
     /** Calls {@link Setup#openProbe}, now or when it is the turn of {@code setup}. */
@@ -29,9 +33,16 @@ final class ProbeQueue {
         waiters.remove(setup);
     }
 
-    /** An answer moves the queue, which is progress for all that wait in it. */
-    void recordAnswer() {
-        waiters.forEach(waiter -> waiter.deadline.recordProgress());
+    /** Records the answer of a whole route. */
+    void recordRoundTrip(Route route, long roundTripMs) {
+        window.recordRoundTrip(route, roundTripMs, openCount, scheduler.getMonotonicMs());
+        recordProgress();
+    }
+
+    /** Refusals end the race, and their times say nothing about the whole route. */
+    void recordRefusal() {
+        window.growSize();
+        recordProgress();
     }
 
     void closeProbe() {
@@ -41,8 +52,13 @@ final class ProbeQueue {
         }
     }
 
+    /** The queue has moved, which is progress for all that wait in it. */
+    private void recordProgress() {
+        waiters.forEach(waiter -> waiter.deadline.recordProgress());
+    }
+
     private void startWaitingProbes() {
-        while (!waiters.isEmpty() && openCount < MAX_OPEN_COUNT) {
+        while (!waiters.isEmpty() && openCount < window.getSize()) {
             openCount++;
             waiters.removeFirst().openProbe();
         }

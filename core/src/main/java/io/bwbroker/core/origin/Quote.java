@@ -47,7 +47,7 @@ final class Quote extends Negotiation {
 
     @Override
     void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
-        answered.recordAnswer(coordinator.getMonotonicMs());
+        recordRoundTrip(answered);
         Reservation.Builder quote = createPricedOutcome(offers).setPhase(Reservation.Phase.CONFIRMED);
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));

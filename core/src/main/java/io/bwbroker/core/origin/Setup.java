@@ -84,7 +84,7 @@ abstract class Setup extends Negotiation {
     void onAttemptSignal(Signal signal) {
         if (probe != null
                 && (signal.getType() == Signal.Type.BLOCKED || signal.getType() == Signal.Type.PROBE_REFUSED)) {
-            permit.getProbeQueue().recordAnswer();
+            permit.getProbeQueue().recordRefusal();
         }
         switch (signal.getType()) {
             case BLOCKED -> onRefusal(signal.getRefusal(), false);
@@ -130,7 +130,7 @@ abstract class Setup extends Negotiation {
     final void onHeld(OfferList offers) {
         OpenSignal decided = Objects.requireNonNull(hold, "HELD without a hold");
         if (!holdQueued) {
-            decided.recordAnswer(coordinator.getMonotonicMs());
+            recordRoundTrip(decided);
         }
         if (!Offers.isWithinPriceLimit(reservation, offers)) {
             refusePrice(Signal.newBuilder().addAllOffers(offers).build(), true);
@@ -150,7 +150,7 @@ abstract class Setup extends Negotiation {
         long nowMs = coordinator.getMonotonicMs();
         OpenSignal answered = Objects.requireNonNull(probe, "an answer without a probe");
         answered.recordAnswer(nowMs);
-        permit.getProbeQueue().recordAnswer();
+        permit.getProbeQueue().recordRoundTrip(getRoute(), nowMs - answered.getFirstSendMs());
         forgetProbe();
         if (isDryRun()) {
             finishDryRun(answered.local, answer);

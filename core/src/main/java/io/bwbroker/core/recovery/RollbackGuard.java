@@ -178,8 +178,6 @@ public final class RollbackGuard implements SignalFilter {
                     siblings.onAnswer(neighbourId, message.getSiblingAnswer());
                 }
             }
-            case CREDIT_REPORT ->
-                coordinator.getParticipant().getCreditExchange().onReport(neighbourId, message.getCreditReport());
             case KIND_NOT_SET -> {}
         }
     }

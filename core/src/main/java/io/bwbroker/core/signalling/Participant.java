@@ -45,7 +45,6 @@ public final class Participant implements NeighbourListener {
     private final ProbeHandler probes;
     private final RecoveryHandler recoveries;
     private final StallMonitor stalls;
-    private final CreditExchange credits;
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
     private int pendingPrefetchCount;
@@ -82,7 +81,6 @@ public final class Participant implements NeighbourListener {
 
         commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
-        credits = new CreditExchange(domainId, participations, scheduler, environment, origin);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
             LocalAttempt local =
@@ -90,10 +88,6 @@ public final class Participant implements NeighbourListener {
             participations.add(local, hold, log.getOpenEntry());
         }
         stalls.ensureScheduled();
-    }
-
-    public CreditExchange getCreditExchange() {
-        return credits;
     }
 
     /** Returns the undecided attempts that originate here. */
@@ -292,10 +286,7 @@ public final class Participant implements NeighbourListener {
     private void dispatchSignal(LocalAttempt local, AttemptSignal received, @Nullable Participation participation) {
         Signal signal = received.extension();
         switch (received.type()) {
-            case HOLD -> {
-                holds.onHold(local);
-                credits.ensureScheduled();
-            }
+            case HOLD -> holds.onHold(local);
             case RECOVER -> recoveries.onRecover(local);
             case HELD -> holds.onHeld(participation, received.offers());
             case REFUSED -> holds.onRefused(participation, signal.getRefusal());

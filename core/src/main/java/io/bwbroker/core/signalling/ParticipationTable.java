@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ParticipationTable {
     private final Map<AttemptKey, Participation> participationsByKey = new LinkedHashMap<>();
     private final Scheduler scheduler;
-    private long addedCount;
 
     ParticipationTable(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -29,10 +28,6 @@ final class ParticipationTable {
 
     boolean contains(LocalAttempt local) {
         return participationsByKey.containsKey(local.getAttemptKey());
-    }
-
-    long getAddedCount() {
-        return addedCount;
     }
 
     boolean isEmpty() {
@@ -69,7 +64,6 @@ final class ParticipationTable {
     Participation add(LocalAttempt local, LoggedHold hold, PendingEntry entry) {
         Participation participation = new Participation(local, hold, entry, scheduler.getMonotonicMs());
         participationsByKey.put(local.getAttemptKey(), participation);
-        addedCount++;
         return participation;
     }
 

@@ -114,10 +114,6 @@ public final class PendingEntry implements Transaction {
         return sizeBytes;
     }
 
-    public boolean isDurable() {
-        return durable;
-    }
-
     boolean isAwaited() {
         return awaited;
     }

@@ -16,11 +16,12 @@ class BrokerOptionsTest {
         assertThat(BrokerOptions.fromProperties(properties, 384_000_000)).isEqualTo(BrokerOptions.DEFAULT);
 
         properties.setProperty("bwbroker.shedThreshold", "7");
+        properties.setProperty("bwbroker.targetDelayMs", "6");
 
         properties.setProperty("bwbroker.maxLiveReservations", "8");
         properties.setProperty("bwbroker.horizonIntervalMs", "9");
 
-        assertThat(BrokerOptions.fromProperties(properties, 1)).isEqualTo(new BrokerOptions(7, 8, 9));
+        assertThat(BrokerOptions.fromProperties(properties, 1)).isEqualTo(new BrokerOptions(7, 6, 8, 9));
     }
 
     @ParameterizedTest

@@ -46,23 +46,6 @@ class FlowControlTest {
     }
 
     @Test
-    void neighbourThatReportsNothingGetsTheFixedCredit() {
-        OverloadModel model = new OverloadModel(1);
-        model.hub.setupsPerS = 1000;
-        model.hub.reportsCredit = false;
-        Client flood = model.createClient("jelvane", "z");
-        Client secondCustomer = model.createClient("second", "z");
-
-        model.runFor(3000, () -> flood.reserve(3));
-        secondCustomer.reserve(1);
-        model.runFor(2000, () -> flood.reserve(3));
-
-        assertThat(flood.refusedCount).isZero();
-        // Its HOLD and its COMMIT each wait behind the signals of 512 setups.
-        assertThat(secondCustomer.maxLatencyMs).isBetween(800L, 1300L);
-    }
-
-    @Test
     void floodLeavesNoLongQueue() {
         OverloadModel model = new OverloadModel(1);
         model.hub.setupsPerS = 1000;
@@ -183,7 +166,7 @@ class FlowControlTest {
     }
 
     @Test
-    void slowerRouteIsNotThrottled() {
+    void windowRecoversAfterRouteHasBecomeSlower() {
         OverloadModel model = new OverloadModel(1);
         Client client = model.createClient("jelvane", "z");
         Runnable step = () -> client.reserve(model.nowMs % 5 == 0 ? 1 : 0);
@@ -298,7 +281,7 @@ class FlowControlTest {
             model.origins.getFirst().reserveGroup("jelvane", "g" + group, members, replies::add);
         }
 
-        // Two groups use up the fixed credit, and 32 the queue.
+        // Two groups fill the window, and 32 the queue.
         assertThat(replies).hasSize(6).allMatch(Reply.Failure.class::isInstance);
         replies.clear();
         model.runFor(4000);

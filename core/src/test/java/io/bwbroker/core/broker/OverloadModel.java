@@ -7,8 +7,6 @@ import io.bwbroker.core.broker.warmup.LocalFederation;
 import io.bwbroker.core.broker.warmup.SampleConfigs;
 import io.bwbroker.core.broker.warmup.SimulatedEnvironment;
 import io.bwbroker.core.model.store.MemoryStore;
-import io.bwbroker.proto.BorderMessage;
-import io.bwbroker.proto.CreditReport;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
@@ -32,37 +30,19 @@ final class OverloadModel {
     final class Neighbour {
         private final String domainId;
         private final Deque<Delivery> queue = new ArrayDeque<>();
-        private double signalBudget;
+        private double credit;
         double setupsPerS = 100_000;
         long distanceMs = 1;
         double lossProbability;
-        boolean reportsCredit = true;
         int signalCount;
 
         Neighbour(String domainId) {
             this.domainId = domainId;
         }
 
-        /** Grants what is under way and what it handles in 100 ms, in equal shares. {@link CreditTest} covers a real broker's reports. */
-        private void reportCredit() {
-            double credit = Math.max(64, setupsPerS / 10) + setupsPerS * distanceMs / 1000;
-            BorderMessage report = BorderMessage.newBuilder()
-                    .setCreditReport(CreditReport.newBuilder()
-                            .addCredits(CreditReport.Credit.newBuilder()
-                                    .addDomains(domainId)
-                                    .setAttemptCount((int) credit / origins.size())))
-                    .build();
-            origins.forEach(origin -> origin.onSignal(
-                    domainId,
-                    Signal.newBuilder().setBorderMessage(report.toByteString()).build()));
-        }
-
         private void answerSignals() {
-            if (reportsCredit && setupsPerS > 0 && nowMs % 100 == 50) {
-                reportCredit();
-            }
-            signalBudget = Math.min(signalBudget, 1) + 2 * setupsPerS / 1000;
-            for (; signalBudget >= 1 && !queue.isEmpty() && queue.element().dueMs <= nowMs; signalBudget--) {
+            credit = Math.min(credit, 1) + 2 * setupsPerS / 1000;
+            for (; credit >= 1 && !queue.isEmpty() && queue.element().dueMs <= nowMs; credit--) {
                 Delivery delivery = queue.remove();
                 signalCount++;
                 Signal.Builder answer = Signal.newBuilder().setAttempt(delivery.signal.getAttempt());

@@ -30,6 +30,7 @@ final class RandomRun {
         FederationSpec spec = RandomTopology.generate(random);
         BrokerOptions options = new BrokerOptions(
                 random.nextInt(8) == 0 ? 2 : BrokerOptions.DEFAULT.shedThreshold(),
+                BrokerOptions.DEFAULT.targetDelayMs(),
                 BrokerOptions.DEFAULT.maxLiveReservations(),
                 seed % 2 == 0 ? 3_000 : BrokerOptions.DEFAULT.horizonIntervalMs());
         Federation federation = new Federation(seed, spec, options, false);

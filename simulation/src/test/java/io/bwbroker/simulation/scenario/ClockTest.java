@@ -56,7 +56,8 @@ class ClockTest {
         BrokerOptions defaults = BrokerOptions.DEFAULT;
         Scenario scenario = new Scenario(
                 Scenario.createChain(),
-                new BrokerOptions(defaults.shedThreshold(), defaults.maxLiveReservations(), HOUR_MS),
+                new BrokerOptions(
+                        defaults.shedThreshold(), defaults.targetDelayMs(), defaults.maxLiveReservations(), HOUR_MS),
                 Set.of());
         long startS = Scheduler.EPOCH_MS / 1000 + 100 * 3_600;
         ReservationRequest.Builder request =

@@ -24,6 +24,7 @@ public final class NodeImage {
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled",
             "-Dbwbroker.trimHeap=true",
+            "-Dbwbroker.targetDelayMs=125",
             "-Xmx512m",
             "-Xmn32m");
 

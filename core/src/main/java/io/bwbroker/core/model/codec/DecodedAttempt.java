@@ -6,8 +6,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as one domain on its path sees it. A plain setup reads only its getters, and rare paths use {@link #attempt}. */
@@ -116,13 +114,6 @@ public class DecodedAttempt {
 
     public final String getDomain() {
         return fields.getDomain(index);
-    }
-
-    /** Returns this domain and those after it. */
-    public final List<String> listRemainingDomains() {
-        String[] domains = new String[fields.domainCount - index];
-        Arrays.setAll(domains, offset -> fields.getDomain(index + offset));
-        return List.of(domains);
     }
 
     public final String getOrigin() {
