@@ -108,7 +108,7 @@ An origin costs about 300 µs more per setup than a transit domain, and we expec
 | 8% | 4% | 2% | 14% | 14% | 16% | 21% | 14% |
 
 The last three columns include some work for the API. No method of the API had more than 0.7%, so that code stayed as it is. One real waste was in the queue: a request
-was resolved before its wait and again after it. Since `255e582` it is queued first if others are waiting. That was not measured by itself.
+was resolved before its wait and again after it. From `255e582` it was queued first if others were waiting. That was not measured by itself, and left with credit in `da63265`.
 
 The generator at 40,000/s, against 35 stub servers in its own process that answer with 1,300 bytes. These are single runs at a load average of about 90.
 

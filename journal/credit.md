@@ -3,7 +3,7 @@
 ## Problem
 
 The windows of flow-control.md took every delay for queueing. A stolen core or a slow sync closed them while the machine idled, and a peak ended in a long tail
-at a fraction of the capacity. docs/overload.md describes what replaced them.
+at a fraction of the capacity. Credit replaced them for a while, and lost: `da63265` restored the windows. docs/overload.md at `bcadaba` describes credit.
 
 | Design | Commit |
 | --- | --- |

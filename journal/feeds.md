@@ -46,7 +46,7 @@ The property test in `FeedTest` found none of these. It passed 1,500 seeds at `3
 All ran once, on JVMs, on one machine with 32 cores that other work kept at a load average of 50 to 110. They show orders of magnitude only.
 
 **Rerouting 5,000 feeds** (`scripts/bench-outage --domains 15 --rate 750 --preload 5000 outage outage`). The adaptive window of
-outage-load.md depended on the setups' target round trip, which no longer exists. The window is now 64 feeds, or 16 while a domain limits the origin's credit.
+outage-load.md depended on the setups' target round trip, which credit (credit.md) did not have. The window is now 64 feeds, or 16 while setups wait at the origin.
 Other sizes were not measured.
 
 | Commit | Load average | Last reroute, first and second outage | Last running feed | Kickoff p99 |

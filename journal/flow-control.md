@@ -3,7 +3,7 @@
 ## Problem
 
 The thresholds of overload.md shed by symptoms of the whole origin. Above capacity goodput halved, requests that fit were refused with
-`timeout`, and one customer or one dead carrier delayed all others. Windows replaced them (ce1453b, 607d67a, 180765d), and were themselves replaced later: see credit.md.
+`timeout`, and one customer or one dead carrier delayed all others. Windows replaced them (ce1453b, 607d67a, 180765d), and later won a comparison with credit: see credit.md.
 
 ## Options
 
