@@ -159,7 +159,7 @@ def change_reservations(cluster: ReleaseCluster, prefix: str, day: int) -> None:
 
 
 def add_spare_link(cluster: ReleaseCluster) -> None:
-    """Joins north and middle a second time, with room for only the backups."""
+    """Joins north and middle a second time, with capacity for only the backups."""
     cluster.call_operator("north", "PUT", "links/spare", {"a": "north", "b": "middle", "capacity_mbps": 100})
     for source, target in itertools.permutations(cluster.domains, 2):
         cluster.call_operator(

@@ -214,7 +214,7 @@ def check_capacity(record: Record) -> Iterator[str]:
 
 
 def check_refusals(record: Record) -> Iterator[str]:
-    """A `capacity` refusal needs confirmed reservations that leave no room, and a refusal's hops need decisions."""
+    """A `capacity` refusal needs confirmed reservations that leave no capacity, and a refusal's hops need decisions."""
     put_sent_s = find_request_times(record)
     refused_s = find_answer_times(record, "outcome", "refused")
     released_s = find_answer_times(record, "state", "released")
@@ -246,7 +246,7 @@ def check_refusals(record: Record) -> Iterator[str]:
             members = [member for member in members if may_use_link(record, member, refusal["link"])]
             peak_mbps = compute_peak_mbps(possibly_concurrent + members, reservation["start"], reservation["end"])
             if peak_mbps <= record.topology.capacities[refusal["link"]]:
-                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had room at {peak_mbps=}"
+                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had capacity at {peak_mbps=}"
 
 
 def may_use_link(record: Record, refused: Json, link_id: str) -> bool:

@@ -85,7 +85,7 @@ class FaultTest(FaultTestCase):
             for backup in (*self.back_up_data([damaged]), None):
                 self.cluster.wait_until_ready()
                 self.workload.wait_for_confirmations(5, "n3")
-                # A rollback needs a witness, which writes its record of the other nodes every 500 ms.
+                # A rollback needs a observer, which writes its record of the other nodes every 500 ms.
                 time.sleep(1)
                 signal_nodes([outdated], SIGKILL)
                 self.workload.wait_for_confirmations(5, "n3")

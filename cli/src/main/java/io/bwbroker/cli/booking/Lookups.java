@@ -17,7 +17,7 @@ public final class Lookups {
 
     private Lookups() {}
 
-    /** Retry 0 is {@code rowId} itself. A long {@code rowId} is shortened with a hash, to leave room for suffixes. */
+    /** Retry 0 is {@code rowId} itself. A long {@code rowId} is shortened with a hash, to leave space for suffixes. */
     public static String createRetryId(String rowId, int retry) {
         if (retry == 0) {
             return rowId;

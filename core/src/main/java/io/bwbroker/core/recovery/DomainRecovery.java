@@ -193,7 +193,7 @@ final class DomainRecovery {
     }
 
     RecoveryReport createReport() {
-        // Until the scans end, a later record may be the release that makes room.
+        // Until the scans end, a later record may be the release that frees capacity.
         List<Conflict> conflicts = isCollecting() ? List.of() : deferred.listConflicts(areScansComplete());
         Map<String, NeighbourState> neighbours = new TreeMap<>();
         getNeighbours()

@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the commit and the release of a verified record, as far as this domain lacks them and has room. */
+/** Appends the commit and the release of a verified record, as far as this domain lacks them and has capacity. */
 record RecordAdopter(
         DomainState state,
         LeaderLog log,
@@ -100,7 +100,7 @@ record RecordAdopter(
         AdoptionRecord.Builder adoption = AdoptionRecord.newBuilder();
         if (existing == null) {
             conflict = addCommit(adoption, record);
-            // Later reservations may have taken the room of one that was replaced.
+            // Later reservations may have taken the capacity of one that was replaced.
             VerifiedRecord released = conflict != null && adoption.hasHold()
                     ? replacements.findRelease(record, adoption.getHold())
                     : null;

@@ -43,7 +43,7 @@ public final class Participant implements NeighbourListener {
     private final CommitHandler commits;
     private final ReleaseHandler releases;
     private final ProbeHandler probes;
-    private final RecoveryHandler recoveries;
+    private final VoteCollector votes;
     private final StallMonitor stalls;
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
@@ -77,7 +77,7 @@ public final class Participant implements NeighbourListener {
         releases = new ReleaseHandler(state, log, clockGuard, environment, sender, sealer);
         holds = new HoldHandler(
                 participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);
-        recoveries = new RecoveryHandler(participations, log, holds, refusals);
+        votes = new VoteCollector(participations, log, holds, refusals);
 
         commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
@@ -203,7 +203,7 @@ public final class Participant implements NeighbourListener {
 
     /** Answers as for {@code RECOVER}, without asking the filter. */
     public void answerRecover(LocalAttempt local) {
-        recoveries.onRecover(local);
+        votes.onRecover(local);
     }
 
     /** At the origin: sends {@code ABORT} unless the attempt is in progress or committed, whatever its term. */
@@ -287,7 +287,7 @@ public final class Participant implements NeighbourListener {
         Signal signal = received.extension();
         switch (received.type()) {
             case HOLD -> holds.onHold(local);
-            case RECOVER -> recoveries.onRecover(local);
+            case RECOVER -> votes.onRecover(local);
             case HELD -> holds.onHeld(participation, received.offers());
             case REFUSED -> holds.onRefused(participation, signal.getRefusal());
             case ABORT -> {

@@ -105,7 +105,7 @@ public final class EventTable {
     private static Event.Type getType(Reservation reservation) {
         return switch (reservation.getPhase()) {
             case CONFIRMED -> Event.Type.CONFIRMED;
-            case REFUSED -> Event.Type.REFUSED;
+            case REFUSED -> reservation.getNeverConfirmed() ? Event.Type.TERMINATED : Event.Type.REFUSED;
             case RELEASED ->
                 !reservation.getReplacedBy().isEmpty()
                         ? Event.Type.REPLACED

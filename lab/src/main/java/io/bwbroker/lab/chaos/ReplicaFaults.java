@@ -13,7 +13,7 @@ final class ReplicaFaults {
     private static final int WRITE_COUNT = 50;
     private static final int MAX_PROMOTION_ATTEMPTS = 3;
     /** Longer than the interval at which members persist each other's progress. */
-    private static final Duration WITNESS_DELAY = Duration.ofSeconds(2);
+    private static final Duration OBSERVER_DELAY = Duration.ofSeconds(2);
 
     private final ScenarioRun run;
     private final FaultInjector faults;
@@ -86,7 +86,7 @@ final class ReplicaFaults {
     }
 
     /**
-     * Only the faulty node and a witness hold the latest confirmations. The faulty node loses them and the witness is killed,
+     * Only the faulty node and a observer hold the latest confirmations. The faulty node loses them and the observer is killed,
      * so the faulty node and the stale third node are a majority that must not elect a leader.
      */
     void loseOneOfTwoCopies(boolean rollsBack) throws IOException, InterruptedException {
@@ -94,11 +94,11 @@ final class ReplicaFaults {
             saveOldDisk();
         }
         List<Node> others = listOtherNodes();
-        Node witness = others.getFirst();
+        Node observer = others.getFirst();
         Node staleNode = others.getLast();
         faults.killNodes(List.of(staleNode));
         awaitWrites();
-        faults.killNodes(List.of(faultyNode, witness));
+        faults.killNodes(List.of(faultyNode, observer));
         if (rollsBack) {
             disk.restoreCopy();
         } else {
@@ -112,7 +112,7 @@ final class ReplicaFaults {
      * The stale node is down before the faulty node's disk is copied, so it cannot tell that the copy is old. The only
      * node with the later confirmations is paused when the faulty node returns with that copy.
      */
-    void rollBackWithoutWitness() throws IOException, InterruptedException {
+    void rollBackWithoutObserver() throws IOException, InterruptedException {
         List<Node> others = listOtherNodes();
         Node currentNode = others.getFirst();
         Node staleNode = others.getLast();
@@ -154,7 +154,7 @@ final class ReplicaFaults {
         disk.saveCopy();
         run.healFaults();
         awaitWrites();
-        Thread.sleep(WITNESS_DELAY);
+        Thread.sleep(OBSERVER_DELAY);
     }
 
     private void recoverFaultyNode() throws IOException, InterruptedException {

@@ -87,9 +87,9 @@ record Scenario(String name, String description, @Nullable Federation topology, 
                     "Of the two nodes that hold a confirmation, one is rolled back and the other killed",
                     run -> new ReplicaFaults(run).loseOneOfTwoCopies(true)),
             new Scenario(
-                    "rolled-back-disk-no-witness",
+                    "rolled-back-disk-no-observer",
                     "A node returns with an old disk while the only node that knows better is paused",
-                    run -> new ReplicaFaults(run).rollBackWithoutWitness()),
+                    run -> new ReplicaFaults(run).rollBackWithoutObserver()),
             new Scenario(
                     "restored-transit",
                     "A transit domain is restored from an old backup and resumed",

@@ -28,7 +28,7 @@ final class FakeFederation {
     final FakeDomain destination;
     final FakeDomain bystander;
 
-    /** The link bc has room for two reservations at a time. */
+    /** The link bc has capacity for two reservations at a time. */
     FakeFederation(Directory.Link... extraLinks) {
         List<Directory.Link> links = new ArrayList<>(List.of(extraLinks));
         links.add(new Directory.Link("ab", "a", "b", "b", false));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TlsRecordCodec {
     static final int MAX_RECORD_PLAINTEXT_BYTES = 16 << 10;
-    /** Also has room for the handshake messages that BoringSSL sends before a record, such as a key update. */
+    /** Also has space for the handshake messages that BoringSSL sends before a record, such as a key update. */
     static final int CIPHERTEXT_BUFFER_BYTES = 2 * MAX_RECORD_PLAINTEXT_BYTES;
     /** One buffer of ciphertext can also complete a record that began in the previous one. */
     private static final int DECRYPTED_BUFFER_BYTES = CIPHERTEXT_BUFFER_BYTES + MAX_RECORD_PLAINTEXT_BYTES;

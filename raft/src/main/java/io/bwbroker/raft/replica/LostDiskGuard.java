@@ -224,7 +224,7 @@ final class LostDiskGuard {
         return ReplicaClock.NO_DEADLINE_MS;
     }
 
-    /** Makes the next poll persist the records: with a member gone, this one may be the only witness. */
+    /** Makes the next poll persist the records: with a member gone, this one may be the only observer. */
     void expediteWrite() {
         lastWriteMs = 0;
     }

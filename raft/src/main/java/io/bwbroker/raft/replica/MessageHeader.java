@@ -59,7 +59,7 @@ record MessageHeader(
         return electable && diskState == DiskState.COMPLETE;
     }
 
-    /** Returns a buffer that holds this header and has room for {@code bodyBytes} more. */
+    /** Returns a buffer that holds this header and has space for {@code bodyBytes} more. */
     ByteBuffer encode(int bodyBytes) {
         ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + records.size() * Progress.BYTES + bodyBytes);
         output.put(FORMAT_VERSION).put((byte) records.size());

@@ -255,7 +255,7 @@ class RandomRollbackTest {
             }
         }
 
-        /** Some members replace reservations of the origin, and so can borrow each other's capacity. */
+        /** Some members replace reservations of the origin, and so can share each other's capacity. */
         private void startGroup(String originId) {
             List<Request> olds = new ArrayList<>(streamRequests()
                     .filter(request -> request.originId.equals(originId) && checker.wasConfirmed(originId, request.id))

@@ -16,15 +16,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostDiskTest {
     /** The leader and {@code holder} are the only members with the last committed entries. */
     private record Scenario(GroupFixture fixture, int leader, int holder, int stale, SimulatedDisk backup) {
-        /** {@code stale} leaves after the backup, and stays long enough to be a witness only if {@code witness}. */
-        static Scenario create(long seed, boolean witness) {
+        /** {@code stale} leaves after the backup, and stays long enough to be a observer only if {@code observer}. */
+        static Scenario create(long seed, boolean observer) {
             GroupFixture fixture = GroupFixture.startGroup(3, seed);
             int holder = fixture.getFollower(1);
             int stale = fixture.getFollower(2);
             fixture.commitEntries(5);
             fixture.scheduler.runFor(1000);
             SimulatedDisk backup = fixture.group.copyDisk(holder);
-            if (witness) {
+            if (observer) {
                 fixture.commitEntries(5);
                 fixture.scheduler.runFor(1000);
             }
@@ -62,7 +62,7 @@ class LostDiskTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
-    void restartedFollowerWitnessesARollback(long seed) {
+    void restartedFollowerDetectsARollback(long seed) {
         Scenario scenario = Scenario.create(seed, true);
         scenario.fixture.group.restoreVolume(scenario.holder, scenario.backup);
         scenario.fixture.group.crashMember(scenario.leader);
@@ -71,7 +71,7 @@ class LostDiskTest {
 
     @ParameterizedTest
     @MethodSource("getSeeds")
-    void resyncPersistsAcrossRestartsAfterTheOnlyWitnessIsKilled(long seed) {
+    void resyncPersistsAcrossRestartsAfterTheOnlyObserverIsKilled(long seed) {
         Scenario scenario = Scenario.create(seed, false);
         SimulatedGroup<HistoryStateMachine> group = scenario.fixture.group;
         group.restoreVolume(scenario.holder, scenario.backup);

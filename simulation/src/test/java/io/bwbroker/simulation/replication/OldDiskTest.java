@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rollbacks that no reachable member has witnessed. */
+/** Rollbacks that no reachable member has observed. */
 class OldDiskTest {
     private GroupFixture fixture;
     private SimulatedGroup<HistoryStateMachine> group;

@@ -116,7 +116,7 @@ class RandomFaultTest {
                 case 10 -> backups[peerIndex] = group.copyDisk(peerIndex);
                 case 11, 12 -> loseDisk(index);
                 case 13, 14 -> group.startAll();
-                case 18 -> restoreWithoutWitness(index);
+                case 18 -> restoreWithoutObserver(index);
                 case 19 -> group.restoreDisk(index, group.copyDisk(index));
                 case 20 ->
                     IntStream.range(0, memberCount).forEach(moved -> group.restoreDisk(moved, group.copyDisk(moved)));
@@ -141,14 +141,14 @@ class RandomFaultTest {
             return true;
         }
 
-        private void restoreWithoutWitness(int index) {
+        private void restoreWithoutObserver(int index) {
             if (reserveDiskLoss(index)) {
                 group.restoreDisk(index, backups[index]);
                 group.startMember(index);
             }
         }
 
-        /** Empties the disk, or reverts its volume while witnesses are reachable. */
+        /** Empties the disk, or reverts its volume while observers are reachable. */
         private void loseDisk(int index) {
             if (!reserveDiskLoss(index)) {
                 return;

@@ -91,7 +91,7 @@ final class PlanPreview {
         plan.notes().forEach(note -> output.println(Formats.escapeControlCharacters("Note: " + note)));
         if (!resultsByRowId.values().stream().flatMap(List::stream).allMatch(BookingResult::isSuccessful)) {
             output.println(
-                    "Note: a step that is not available now is still tried, since the others may free room for it. Its cost is not in the total.");
+                    "Note: a step that is not available now is still tried, since the others may free capacity for it. Its cost is not in the total.");
         }
         output.println("Plan: %s to add, %s to change, %s to release%s"
                 .formatted(

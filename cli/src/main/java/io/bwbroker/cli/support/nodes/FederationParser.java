@@ -15,7 +15,7 @@ import java.util.Objects;
 
 /** Validates the tree of a topology file and converts it to a {@link Federation}. */
 public final class FederationParser {
-    /** Leaves room for the suffix {@code -n1} of a node ID within the 64 characters of a name. */
+    /** Leaves space for the suffix {@code -n1} of a node ID within the 64 characters of a name. */
     private static final int MAX_DOMAIN_ID_LENGTH = 61;
 
     private final Map<String, JsonReader> customerEntries = new HashMap<>();

@@ -216,8 +216,8 @@ final class CommitReader {
         return nextCursor;
     }
 
-    private boolean continuePage(boolean hasRoom, long nextSeq) {
-        if (!hasRoom || ++scannedCount >= MAX_SCANNED_COUNT) {
+    private boolean continuePage(boolean hasSpace, long nextSeq) {
+        if (!hasSpace || ++scannedCount >= MAX_SCANNED_COUNT) {
             nextCursor = Table.CHARGE_INDEX.createKey(nextSeq);
         }
         return nextCursor == null;

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Changes booked schedules. Each of the two paths has room for 12 feeds of 6 Gbps, and each test has its own day. */
+/** Changes booked schedules. Each of the two paths has capacity for 12 feeds of 6 Gbps, and each test has its own day. */
 class RevisionIT {
     static final String TOPOLOGY = """
             currency: EUR

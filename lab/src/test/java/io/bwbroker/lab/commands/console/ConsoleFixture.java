@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ConsoleFixture {
     /**
      * From the stadium, t costs 3 EUR through b and 7 EUR through c, and d has no diverse route. From the arena, which
-     * has room for three feeds of 6 Gbps, the studio costs 2 EUR plus 2 EUR per Gbps and hour.
+     * has capacity for three feeds of 6 Gbps, the studio costs 2 EUR plus 2 EUR per Gbps and hour.
      */
     private static final String TOPOLOGY = """
             currency: EUR

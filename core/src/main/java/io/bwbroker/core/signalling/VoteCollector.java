@@ -11,7 +11,7 @@ import io.bwbroker.proto.Signal;
  * Rule 8: tells a new leader of the origin whether an attempt that it has inherited can commit. A domain that has not voted
  * gives the attempt up for good, so the answer never waits for capacity, and no deposed leader can obtain the other one.
  */
-record RecoveryHandler(ParticipationTable participations, LeaderLog log, HoldHandler holds, RefusalRecorder refusals) {
+record VoteCollector(ParticipationTable participations, LeaderLog log, HoldHandler holds, RefusalRecorder refusals) {
     void onRecover(LocalAttempt local) {
         Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding() && !participation.revocable) {
