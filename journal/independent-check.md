@@ -194,3 +194,102 @@ usually costs more. The assertion is unchanged. After each partition the test no
 
 `test_partitions` requires an `unreachable` refusal from a partition of 6 s, which was 2 s longer than the deadline. Since `403b474` the partitions just before it extend the deadline to as much as 8 s, and one run had
 only 3 such refusals, against 25 to 37 before. It has not failed. That partition now lasts 10 s, which is again 2 s longer. Nothing then bounded the deadline, so `DeadlineTest` does.
+
+## Check of transactions, feeds, recovery and the ledger
+
+A model that wrote none of the product ran several commits from `c103639` to `3f2a548` on six virtual machines of 8 vCPUs, with the clients on a seventh.
+Two or three federations shared the machines and their faults. Each had ten domains of three nodes and 19 links of 150 Gbps, and 80,000 reservations
+were booked before the faults began. The clients then sent plain setups, groups, revisions, replacements, extensions, backups and releases, up to three at once
+for one feed, while operators declared outages and terminated reservations. The load was closed loop, at a few hundred calls a second for each federation.
+Afterwards the clients repeated their PUTs and read the listings.
+
+The clients and the checker were Python scripts for this check, which share no code with the product or with `acceptance/`, and are not in the repository.
+Each of nine falsifications of a record was reported.
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| Capacity | Brief | The confirmed load over time, the sampled peaks, and each final calendar against its allocations |
+| Durable confirmation | Brief | A listing of charges that starts after a 201 has that charge, in every domain that lost no data. No confirmed document is lost or changes. |
+| Holds end within 10 s | Brief | Every domain's holds, about three times a second, against the last partition, write-off or failed read of any domain |
+| One charge per domain | Brief | Charges recomputed from the tariffs. One credit per release, equal on both sides of each border. A request with 410 nets to zero. |
+| Idempotent retries | Brief | The status and the final fields of each repeated reservation, group and revision |
+| A group has one outcome, one replacement wins, and a termination and a replacement have one order | Interface, disruptions | The answers against the final documents |
+| A DELETE with 200 leaves nothing booked, and nothing is released without a cause | Interface | The same |
+| After a revision each leg covers the interval once; `health` and `net_micros` are right | Feeds | Recomputed from the reservations and the outages |
+| Nothing is sold in an outage, what it hits is impaired or rerouted, and `capacity` refusals are true | Disruptions, interface | The operators' calls, a quote for impaired feeds, and an upper bound on the load of single requests |
+| Events are complete | Disruptions | A follower for each origin against the final events, and those against the documents |
+
+### Defects that were fixed
+
+| Defect | Steps | Fix |
+| --- | --- | --- |
+| **One revision halted every leader in turn**, also after a restart, with "a member has no vote". No fault was needed. | Book F and a backup B1, release F, book B2 diverse from B1, terminate B1, book B3 diverse from B2, move the feed. | `44ae77f` |
+| **3,241 confirmed requests got 410**, and 8 groups were split. | Restore the origin, then write a carrier off before the origin has repeated each `COMMIT`. | `5b8e880` |
+| A feed's DELETE got 200 while a reservation stayed booked. Another feed was `released` beside its booked primary. | Restore the origin, and call before it has repeated the `COMMIT`. | `2e5bc22` |
+| The retry of a confirmed revision got 400, 409 or 422, or ran again. | Restore or roll back the origin. | `bda3389`, `2f3eec7` |
+| A confirmed replacement got 503 for good, and blocked its site's link. | Replace a reservation away from a carrier, lose that carrier, restore the origin. | `e6d75a0` |
+
+### Defects that are open at `3f2a548`
+
+**The check is not clean.** The 410, the late holds, the lost outage and the lost backup were last seen on `44ae77f`, and no later commit addresses them.
+
+| Defect | Steps | Seen |
+| --- | --- | --- |
+| A retry gets 410 after 201, without any loss of data. `docs/guarantees.md` states this exception to the fifth promise. | Kill the origin's leader right after the 201, kill a carrier of the path, write it off. | 3 of 3 directed tries; never under the random load |
+| A domain that was rolled back as a whole elects no leader. Two nodes take their disks for lost, because a later snapshot records more of them, and the third is no majority. Its holds then stay, which is probably why a restored domain two borders away stayed in `awaiting_holds`. We did not try the documented restore. | Roll all three disks back to snapshots that were taken under load, a fraction of a second apart (log offsets 701, 704 and 717). | 1 of 11 rollbacks, watched for 3.5 minutes |
+| Holds outlive the third promise, until the origin's scans are nearly over. | Restore an origin with 53,000 records while a group or revision is undecided. | 15.5 s; and 18.4 s on `44ae77f`, after the first fix `e8225e9` |
+| A revision that bought nothing is lost with its labels, and its retry is a new revision. `docs/recovery.md` states this. | Restore or roll back the origin. | About 90 retries with 400 or 409 in a run |
+| A released feed is booked again, and the next revision buys its primary. | A request with `diverse_from` is confirmed after the feed's DELETE. | 9 of 1,120 DELETEs; the order was traced in 7 |
+| An origin confirmed about 4 reroutes a second for four minutes, while about 900 feeds were impaired beside a usable path. It then finished within seconds. We did not find the cause. | Restore the origin, then write a carrier off, with about 12,000 impaired feeds. | Once |
+| Feeds stay `impaired` on a working link, with no outage anywhere. | The owner declares an outage after its backup and is restored. Its DELETE of the outage gets 404. | 105 feeds, once |
+| A feed whose backup was terminated shows `backup: false` and `health: ok`, without an event. | Restore the origin, then write off the backup's carrier before the primary's `COMMIT` is repeated. | Once |
+| A retry of a revision shows another `cost_micros`: by setup fees, and by whole prices after a recovery. | Faults during the revision | 13 of about 3,400 without data loss |
+| No `restored` follows `impaired`. | A part of the feed is terminated meanwhile, and a revision repairs it. | Four feeds |
+
+On earlier commits, a domain that had lost a replacement did not credit the old reservation's setup fee, about once a run. The runs from `44ae77f` on did not show that.
+
+### The final commit
+
+The three federations ran as JVMs for 150 s. All had a partition of 7 s between two halves of the domains, a power loss of one machine, a pause of another, and
+a power loss of all six. No node halted. No link was overbooked, although 6 or 7 in each were over 95% full. No confirmed reservation was lost, and no charge was wrong.
+
+| Further faults | Calls | Reservations | Revisions checked | Reroutes | Longest hold in s | Recovery in s |
+| --- | --- | --- | --- | --- | --- | --- |
+| One old and one empty disk; an origin killed together with a carrier, which is written off | 218,141 | 115,159 | 2,808 | 3,236 | 5.9 | |
+| The busiest origin and the hub restored from empty backups; a carrier written off | 196,718 | 106,688 | 1,464 | 3,040 | 5.8 | 33 for 53,201 records; 7 for 10,634 |
+| An origin and its transit neighbour rolled back, and a second origin restored, at once | 201,318 | 107,523 | 1,819 | 2,515 | 7.2 | 46 to 52 for 8,522 records |
+
+Two more federations ran for 50 s with the native image on half of the machines, and no node halted. One had the workload with more backups of backups, a write-off and a power loss.
+Its 125,113 calls showed the last two defects above, and one feed that was rerouted only while the listings were read. The other had the rollback that left a domain without a leader,
+so its record could not be checked.
+
+A power loss here keeps direct writes, as before. The `jelvane` preset, the commands, the console and a peer of `afa51d9` were not part of this check.
+
+### One transit domain on its own machines
+
+The layout is that of io-threads.md, on nine machines of 8 vCPUs with up to 9% steal, and the runs alternated. The figures are the transit leader's charges per second over 30 s,
+warm-up included. `3f2a548` follows `b0f8879`, and only renames and changes one event.
+
+| Open requests | `b0f8879` | `afa51d9` | Ratio of the medians |
+| --- | --- | --- | --- |
+| 4,500 | 44,900; 43,400; 44,500 | 37,300; 29,200; 29,300 | **1.52, a miss** of the required 1.7 and of 100,000/s |
+| 15,000 | 41,900 | 28,100 | 1.49 |
+
+The leader's state thread used about 30 s of CPU time in about 33 s of load on both commits, so it is still the limit.
+
+### Changed expectations since `afa51d9`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `change_promises.py`, `LedgerChecker` | A replaced reservation may be `releasing` after the 201 | Weaker than the interface. Since `e9f1444` the first allows it only if a domain of the path had a fault at some time; the second always does. |
+| `record.py`, `FederationModel` | A written-off request is exempt | As strict since `e9f1444`, which requires a write-off |
+| `disruption_promises.py` | Skips the four event types of feeds | No fault test in `acceptance/` checks them. |
+| `DomainModel.checkExtension` | Accepts any extension once the customer has released or replaced a part of the feed, and any overlap with a replacement | Weaker |
+| `CommitTest.minimumIntervalPacesEntries` | A window of 204 ms instead of 20 | Restored by `5a7fad3` |
+| `CheckedFederation` | A reroute that began in the last second gets one more second | As strict, now that reroutes are retried |
+
+### Wrong guesses
+
+- The checker first counted `releasing` reservations as a part of their leg, and reported some 60 sound revisions.
+- It reported 276 missing charges on the final commit. The listings are no single snapshot, and the slow reroutes above were still running. Read again after those had ended, none was missing.
+- The halting revision occurred in one of the first eight federations. A workload with more backups of backups hit it within 5 s, and halted nothing after the fix.
