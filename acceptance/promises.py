@@ -246,7 +246,7 @@ def check_refusals(record: Record) -> Iterator[str]:
             members = [member for member in members if may_use_link(record, member, refusal["link"])]
             peak_mbps = compute_peak_mbps(possibly_concurrent + members, reservation["start"], reservation["end"])
             if peak_mbps <= record.topology.capacities[refusal["link"]]:
-                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had capacity at {peak_mbps=}"
+                yield f"{reservation_id} was refused for capacity, but link={refusal['link']} had only {peak_mbps=}"
 
 
 def may_use_link(record: Record, refused: Json, link_id: str) -> bool:
