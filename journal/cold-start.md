@@ -20,7 +20,7 @@ process would cost an estimated 3 s of CPU per node.
 
 With all of this the first burst was confirmed whole, at a p99 of about 1.5 s. The warm-up makes `cluster up` slower,
 which trades one goal (20 s to start) against another (250 ms for the first burst). We chose the
-burst, because its failure refuses requests. docs/performance.md has the current figures for both.
+burst, because its failure refuses requests. docs/performance.md at `afa51d9` has the figures for both.
 
 ## Compiling the right methods
 
