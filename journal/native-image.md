@@ -25,7 +25,7 @@ A carrier's own node stays a JVM: on cores of its own it can afford C2 and G1. S
 ## Measurements
 
 Unless a row says *quarter* (15 domains at 750 setups/s on 8 cores), it is the full federation on 32 cores. **Each row is one run**, and hosts differed, so compare only within a table.
-docs/performance.md has the alternating runs.
+docs/performance.md at `afa51d9` has the alternating runs.
 
 ### The image by itself
 
@@ -89,7 +89,7 @@ Of the nodes' time, the state threads have 68% in user mode and 16% in the kerne
 These bursts last 20 s, and need more cores than the bursts of 7 s above (11.4 to 13.5). The burst after idling did not improve, although the image has no warm-up. We have not found the cause.
 The first burst of every new `bench` process is also slower than its second, so the generator is a suspect.
 
-The other rows of docs/performance.md ran at `32004f8` (the same code: `flood-3x`, `burst`, `busy-machine`, outages), `ad7eda6` (the other overload scenarios), `1a78c78` (separate machines, the transit domain),
+The other rows of docs/performance.md at `afa51d9` ran at `32004f8` (the same code: `flood-3x`, `burst`, `busy-machine`, outages), `ad7eda6` (the other overload scenarios), `1a78c78` (separate machines, the transit domain),
 `d987194` (faults) and `bbca1a5` (schedules).
 
 ### On a starved machine

@@ -101,7 +101,7 @@ faster cores. We did not shard: the busiest domain of `jelvane` carries 60% of t
 
 ## The full federation with delay
 
-Commit `1af8f8d`, one run each; docs/performance.md has the figures. The first attempt to lose a machine destroyed it through the
+Commit `1af8f8d`, one run each; docs/performance.md at `afa51d9` has the figures. The first attempt to lose a machine destroyed it through the
 hypervisor and showed no election and no delay at all. Either the machine led no domain or it outlived the burst, so that run proves
 nothing. The second cut two other machines off from the network in the middle of a burst.
 
