@@ -241,6 +241,81 @@ class FeedCommandsIT {
     }
 
     @Test
+    void booksADiverseBackupDuringAReroute() throws Exception {
+        sync(0, "", createRow("race", start, "no,,50,"));
+        String link = listParts(getFeed("race"), "primary").getFirst().path().getFirst();
+
+        addOutage(link);
+        run(
+                0,
+                "reserve race-backup --diverse-from race --source stadium --destination studio --gbps 1 --duration 2h --start "
+                        + start);
+
+        waitForFeed(
+                "race",
+                feed -> feed.health().equals("ok")
+                        && feed.reservations().stream()
+                                .noneMatch(part -> part.path().contains(link)));
+        assertProtected("race", start, Duration.ofHours(2));
+    }
+
+    @Test
+    void reroutesABackupOntoThePathOfItsReleasedPrimary() throws Exception {
+        addOutage("west-south");
+        sync(0, "", createRow("spare", start, "yes,,,"));
+        run(0, "reserve spare-primary --replaces spare --gbps 2");
+        Feed before = getFeed("spare");
+        List<String> primaryPath = listParts(before, "primary").getFirst().path();
+        run(0, "release spare-primary");
+
+        addOutage(listParts(before, "backup").getFirst().path().getFirst());
+
+        Feed after = waitForFeed(
+                "spare",
+                feed -> listParts(feed, "backup").stream()
+                        .anyMatch(part -> part.path().equals(primaryPath)));
+        assertThat(listParts(after, "primary")).isEmpty();
+    }
+
+    @Test
+    void reroutesAFeedMoreThan256Times() throws Exception {
+        addOutage("west-south");
+        sync(0, "", createRow("flap", start, "no,,,"));
+        Feed current = getFeed("flap");
+        for (int index = 0; index < 257; index++) {
+            String link = listParts(current, "primary").getFirst().path().getFirst();
+            addOutage(link);
+            current = waitForFeed(
+                    "flap",
+                    feed -> feed.health().equals("ok")
+                            && feed.reservations().stream()
+                                    .noneMatch(part -> part.path().contains(link)));
+            removeOutage(link);
+        }
+
+        assertThat(run(0, "events flap").lines())
+                .filteredOn(line -> line.contains("restored"))
+                .hasSize(257);
+    }
+
+    @Test
+    void extendsAFeedThatEndedDuringAnOutage() throws Exception {
+        run(0, "reserve ended --source stadium --destination gallery --gbps 1 --duration 8s");
+        Instant end = getFeed("ended").end();
+        run(
+                0,
+                "carrier outage add last-second --domain east --link gallery --start %s --end %s"
+                        .formatted(end.minusSeconds(1), end));
+        waitForFeed("ended", feed -> feed.state().equals("ended"));
+
+        run(0, "extend extra ended --duration 30m");
+
+        assertThat(getFeed("ended"))
+                .extracting(Feed::state, Feed::end)
+                .containsExactly("active", end.plus(30, MINUTES));
+    }
+
+    @Test
     void appliesThePriceLimitOfARow() throws Exception {
         assertThat(sync(1, "", createRow("limit", start, "no,8.99,,"))).contains("price");
         assertThat(sync(0, "", createRow("limit", start, "no,9 EUR,,"))).contains("Total price: 9.00 EUR");
