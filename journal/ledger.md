@@ -86,7 +86,11 @@ At 800,000 setups the runs on the quiet machine exceeded their timeout. This is 
 | When idle | 317; 207 | 212; 110 |
 | Files when idle | 194; 169 | 7; 10 |
 
+Three later pairs on idle machines, at `730383d`, did not repeat the 24.6 s. The releases took 2.58, 2.14 and 2.87 s, against 2.14, 1.87 and 2.73 s on `afa51d9`.
+docs/performance.md has their other figures.
+
 ## Faults
+
 
 - **Power loss.** `acceptance.power_loss` shuts an ext4 file system down without flushing it, under all twelve nodes, with buffered I/O. After five losses the
   history of 3,502 requests kept every promise. The control without syncs failed after one loss: a request got no final answer within 90 s. A first run reported

@@ -79,3 +79,15 @@ reservation is `COMMITTING` until its path answers again. `5b8e880` counts such 
 The same check got 410 after 201 without a restore, by killing the origin's leader at the moment of the answer and the carrier right after. The new leader's
 state is then that of a commit which never arrived. Answering 201 would break the second promise whenever a carrier and the leader die during a commit. Waiting
 for the completion record would add a third replication round to every setup. So it stays 410, and `docs/guarantees.md` states the limit.
+
+## At 800,000 feeds
+
+The first attempt at `730383d` stopped at 348,714 feeds, the limit of one customer with the default heap. With 2 GiB every bulk case ended; docs/performance.md has the times.
+The write-off terminated about 1,700 feeds a second, and the origin held one election about 90 s into it, which the same node won. We did not find the cause.
+The 300 terminations delayed a second customer by up to 1.9 s.
+
+We also sent 36 other calls once each. The full listings of allocations, decisions and charges took 2.5 to 3.3 s, a search by label 0.18 s, and the others at most 0.07 s.
+`reconcile` took 4.8 s and `audit` 70 s. A second customer's p99 was 123 ms meanwhile. Backups and changes of members, tokens and certificates were not among these calls.
+
+On three machines with a round trip of 130 ms, 25 pauses of the leader for 270 ms caused no election. When the leader was cut off, it was replaced without a report of a lost machine.
+So that run does not show the detector at work, and it had no control on `afa51d9`.
