@@ -68,7 +68,7 @@ public final class AdmissionControl {
     /** {@code horizonS} is the time before which the calendars are pruned. The load of {@code replaced} counts as free. */
     public Verdict evaluateAttempt(LocalAttempt local, long horizonS, List<Allocation> replaced) {
         String domain = local.getDomain();
-        Refusal.Builder refusal = checkOwnSegment(local, domain);
+        Refusal.Builder refusal = checkOwnAttemptRecord(local, domain);
         if (refusal == null) {
             refusal = checkPolicy(local, horizonS);
         }
@@ -104,7 +104,7 @@ public final class AdmissionControl {
     }
 
     /** Checks the links or sites on which the path enters and leaves this domain against the directory. */
-    private Refusal.@Nullable Builder checkOwnSegment(LocalAttempt local, String domain) {
+    private Refusal.@Nullable Builder checkOwnAttemptRecord(LocalAttempt local, String domain) {
         boolean validIngress = domain.equals(
                 local.isOrigin()
                         ? topology.findSiteDomain(local.getIngress())

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** An attempt that this domain works on, with what its {@code HOLD}, {@code PROBE} or {@code QUOTE} has said besides. */
 public final class LocalAttempt extends DecodedAttempt {
     private final AttemptContext context;
-    private @Nullable ByteString segmentKey;
+    private @Nullable ByteString attemptRecordKey;
     /** The {@link AttemptSignal#number} of the last signal from each side, which lets the next one to that side be short. */
     private long upstreamNumber = AttemptSignal.NO_NUMBER;
 
@@ -46,12 +46,12 @@ public final class LocalAttempt extends DecodedAttempt {
         return context;
     }
 
-    /** Returns the store key of the attempt's segment. */
-    public ByteString getSegmentKey() {
-        if (segmentKey == null) {
-            segmentKey = Table.SEGMENT.createKey(key());
+    /** Returns the store key of the attempt's record. */
+    public ByteString getAttemptRecordKey() {
+        if (attemptRecordKey == null) {
+            attemptRecordKey = Table.ATTEMPT_RECORD.createKey(key());
         }
-        return segmentKey;
+        return attemptRecordKey;
     }
 
     public LocalAttempt withContext(AttemptContext newContext) {

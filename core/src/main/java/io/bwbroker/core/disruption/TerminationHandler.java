@@ -20,9 +20,9 @@ import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import java.nio.charset.StandardCharsets;
@@ -83,8 +83,8 @@ public final class TerminationHandler {
 
         @Override
         protected void send() {
-            // A recovery may not have returned the segment yet.
-            if (log.findSegment(local) != null && !isFinished()) {
+            // A recovery may not have returned the attempt record yet.
+            if (log.findAttemptRecord(local) != null && !isFinished()) {
                 participant.terminate(local, disruption);
             }
             if (isFinished()) {
@@ -109,10 +109,10 @@ public final class TerminationHandler {
         }
 
         private boolean isFinished() {
-            Segment segment = log.findSegment(local);
-            return segment != null
-                    && (segment.hasHold()
-                            ? segment.hasReleasedAtS() && !segment.getCreditPending()
+            AttemptRecord attemptRecord = log.findAttemptRecord(local);
+            return attemptRecord != null
+                    && (attemptRecord.hasHold()
+                            ? attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()
                             : local.isLast()
                                     || Disruptions.isWriteOff(
                                             disruption, local.getDomain(), local.getDownstreamDomain()));

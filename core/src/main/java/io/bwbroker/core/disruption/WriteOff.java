@@ -8,9 +8,9 @@ import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.WriteOffResult;
 import java.util.Iterator;
@@ -83,24 +83,27 @@ final class WriteOff {
         String neighbourId = order.getReservationId();
         long timeS = order.getDisruption().getStartS();
         runSweep(
-                (history, cursor) -> history.listSegments(
+                (history, cursor) -> history.listAttemptRecords(
                         cursor,
                         hold -> hold.getAllocation().getEndS() > timeS && Borders.crossesBorder(hold, neighbourId),
                         Sweep.PAGE_SIZE),
-                segment -> endAllocation(
-                        parseAttempt(segment.getHold()), order.getDisruption(), /* unacknowledged= */ false),
+                attemptRecord -> endAllocation(
+                        parseAttempt(attemptRecord.getHold()), order.getDisruption(), /* unacknowledged= */ false),
                 this::presumeCredits);
     }
 
     /** The origin may still wait for an {@code unacknowledged} commit, even if this domain has released it. */
     private void endAllocation(LocalAttempt local, Disruption disruption, boolean unacknowledged) {
-        Segment segment = reader.log().findSegment(local);
+        AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
         Termination earlier = reader.log().findTermination(local.getReservationId());
         boolean started = earlier != null
                 && earlier.getAttempt().equals(local.key())
                 && earlier.getDisruption().getWrittenOffDomain().equals(order.getReservationId());
-        if (!started && segment != null && segment.hasHold() && (unacknowledged || !segment.hasReleasedAtS())) {
-            result.setAllocationCount(result.getAllocationCount() + (segment.hasReleasedAtS() ? 0 : 1));
+        if (!started
+                && attemptRecord != null
+                && attemptRecord.hasHold()
+                && (unacknowledged || !attemptRecord.hasReleasedAtS())) {
+            result.setAllocationCount(result.getAllocationCount() + (attemptRecord.hasReleasedAtS() ? 0 : 1));
             terminations.startTermination(order.getActor(), local, disruption);
         }
     }

@@ -306,8 +306,9 @@ public final class CustomerHandler {
                         reservation.getCustomer(),
                         List.of(reservation.getRequestId()),
                         () -> load(
-                                StoreKeys.Table.SEGMENT.createKey(getPresentVersion(Reservations.createKey(reservation))
-                                        .getAttempt()),
+                                StoreKeys.Table.ATTEMPT_RECORD.createKey(
+                                        getPresentVersion(Reservations.createKey(reservation))
+                                                .getAttempt()),
                                 call,
                                 handler));
     }

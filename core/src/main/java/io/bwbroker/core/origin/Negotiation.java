@@ -11,13 +11,13 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,7 @@ abstract class Negotiation extends Operation {
     /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
     private boolean lastRoute;
 
-    private @Nullable Segment replacedSegment;
+    private @Nullable AttemptRecord replacedAttemptRecord;
     private int timerGeneration;
 
     Negotiation(
@@ -126,8 +126,8 @@ abstract class Negotiation extends Operation {
 
     final void start() {
         if (reservation.getRequest().hasReplaces()) {
-            replacedSegment = coordinator.getResolver().findReplacedSegment(reservation);
-            if (replacedSegment == null) {
+            replacedAttemptRecord = coordinator.getResolver().findReplacedAttemptRecord(reservation);
+            if (replacedAttemptRecord == null) {
                 refuseRequest(
                         createRefusal(
                                         Refusal.Reason.POLICY,
@@ -220,9 +220,10 @@ abstract class Negotiation extends Operation {
         DecodedAttempt decoded = DecodedAttempt.encodeAtOrigin(attempt);
         LocalAttempt local = new LocalAttempt(
                 decoded,
-                replacedSegment == null
+                replacedAttemptRecord == null
                         ? getAttemptContext()
-                        : ReplacementProofs.addProofs(getAttemptContext().toBuilder(), replacedSegment, decoded.key())
+                        : ReplacementProofs.addProofs(
+                                        getAttemptContext().toBuilder(), replacedAttemptRecord, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
                                 .setKeepsPrice(
                                         !reservation.getOriginalRequestId().isEmpty())
@@ -309,9 +310,9 @@ abstract class Negotiation extends Operation {
         coordinator.removeNegotiation(this);
     }
 
-    /** Returns the origin's segment of the reservation that is being replaced, or null. */
-    final @Nullable Segment getReplacedSegment() {
-        return replacedSegment;
+    /** Returns the origin's attempt record of the reservation that is being replaced, or null. */
+    final @Nullable AttemptRecord getReplacedAttemptRecord() {
+        return replacedAttemptRecord;
     }
 
     private List<Disruption> listReplacedDisruptions() {

@@ -4,10 +4,10 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,9 +52,9 @@ final class Quote extends Negotiation {
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));
         }
-        Segment replaced = getReplacedSegment();
+        AttemptRecord replaced = getReplacedAttemptRecord();
         if (replaced != null) {
-            Segment released = replaced.toBuilder()
+            AttemptRecord released = replaced.toBuilder()
                     .setReleasedAtS(reservation.getArrivalMs() / 1000)
                     .build();
             quote.setReplacedCreditMicros(

@@ -7,13 +7,13 @@ import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -85,13 +85,13 @@ final class Release extends Operation {
 
     @Override
     void onSignal(Signal answer) {
-        if (answer.getType() == Signal.Type.UNREACHABLE && getSegment().getCreditPending()) {
+        if (answer.getType() == Signal.Type.UNREACHABLE && getAttemptRecord().getCreditPending()) {
             signal.markStalled();
         } else if (answer.getType() == Signal.Type.RELEASED) {
             signal.complete();
             coordinator.unregisterAttempt(signal.local);
             LeaderLog log = coordinator.getLog();
-            Reservation released = addCredits(Objects.requireNonNull(log.findReservation(key)), getSegment())
+            Reservation released = addCredits(Objects.requireNonNull(log.findReservation(key)), getAttemptRecord())
                     .setPhase(Reservation.Phase.RELEASED)
                     .build();
             log.append(LogRecord.newBuilder().setReservation(released)).runWhenDurable(() -> {
@@ -102,30 +102,31 @@ final class Release extends Operation {
         }
     }
 
-    private Segment getSegment() {
-        return Objects.requireNonNull(coordinator.getLog().findSegment(signal.local));
+    private AttemptRecord getAttemptRecord() {
+        return Objects.requireNonNull(coordinator.getLog().findAttemptRecord(signal.local));
     }
 
     /** Returns {@code confirmed} as {@code RELEASING}, with the credits that follow if every domain takes {@code releasedAtS}. */
     static Reservation.Builder begin(LeaderLog log, Reservation confirmed, long releasedAtS) {
-        return createReleasing(confirmed, Objects.requireNonNull(log.findSegment(confirmed.getAttempt())), releasedAtS);
+        return createReleasing(
+                confirmed, Objects.requireNonNull(log.findAttemptRecord(confirmed.getAttempt())), releasedAtS);
     }
 
     /** Returns {@code old} as {@code RELEASING}, also with what each domain of both paths credits for {@code replacement}. */
     static Reservation.Builder beginReplacement(LeaderLog log, Reservation old, Reservation replacement) {
         long releasedAtS = replacement.getArrivalMs() / 1000;
-        Segment oldSegment = Objects.requireNonNull(log.findSegment(old.getAttempt()));
-        Segment.Builder credited = oldSegment.toBuilder();
+        AttemptRecord oldAttemptRecord = Objects.requireNonNull(log.findAttemptRecord(old.getAttempt()));
+        AttemptRecord.Builder credited = oldAttemptRecord.toBuilder();
         // Null while a recovery adopts the replacement.
-        Segment newSegment = log.findSegment(replacement.getAttempt());
-        if (newSegment != null) {
+        AttemptRecord newAttemptRecord = log.findAttemptRecord(replacement.getAttempt());
+        if (newAttemptRecord != null) {
             List<String> newDomains = Lists.transform(replacement.getHopsList(), Hop::getDomain);
-            List<Offer> oldOffers = listOffers(oldSegment);
-            List<Offer> newOffers = listOffers(newSegment);
+            List<Offer> oldOffers = listOffers(oldAttemptRecord);
+            List<Offer> newOffers = listOffers(newAttemptRecord);
             credited.clearExtraCreditsMicros();
             for (int oldIndex = 0; oldIndex < oldOffers.size(); oldIndex++) {
                 int newIndex = newDomains.indexOf(old.getHops(oldIndex).getDomain());
-                Hold oldHold = oldSegment.getHold().toBuilder()
+                Hold oldHold = oldAttemptRecord.getHold().toBuilder()
                         .setOffer(oldOffers.get(oldIndex))
                         .build();
                 credited.addExtraCreditsMicros(
@@ -133,7 +134,7 @@ final class Release extends Operation {
                                 ? 0
                                 : Billing.computeReplacement(
                                                 oldHold,
-                                                newSegment.getHold().getAllocation(),
+                                                newAttemptRecord.getHold().getAllocation(),
                                                 newOffers.get(newIndex),
                                                 releasedAtS)
                                         .getCreditMicros());
@@ -142,30 +143,31 @@ final class Release extends Operation {
         return createReleasing(old, credited.build(), releasedAtS).setReplacedBy(replacement.getRequestId());
     }
 
-    private static List<Offer> listOffers(Segment segment) {
+    private static List<Offer> listOffers(AttemptRecord attemptRecord) {
         return Lists.newArrayList(
-                Iterables.concat(List.of(segment.getHold().getOffer()), segment.getDownstreamOffersList()));
+                Iterables.concat(List.of(attemptRecord.getHold().getOffer()), attemptRecord.getDownstreamOffersList()));
     }
 
-    private static Reservation.Builder createReleasing(Reservation confirmed, Segment segment, long releasedAtS) {
-        Segment released = segment.toBuilder()
+    private static Reservation.Builder createReleasing(
+            Reservation confirmed, AttemptRecord attemptRecord, long releasedAtS) {
+        AttemptRecord released = attemptRecord.toBuilder()
                 .setReleasedAtS(releasedAtS)
                 .addAllDisruptions(confirmed.getDisruptionsList())
                 .build();
-        return addCredits(confirmed, Billing.addDisruptionCredits(released, listOffers(segment), releasedAtS))
+        return addCredits(confirmed, Billing.addDisruptionCredits(released, listOffers(attemptRecord), releasedAtS))
                 .setPhase(Reservation.Phase.RELEASING)
                 .setReleasedAtS(releasedAtS);
     }
 
-    /** Sets each hop's credit from the release times in the origin's {@code segment}. */
-    static Reservation.Builder addCredits(Reservation reservation, Segment segment) {
+    /** Sets each hop's credit from the release times in the origin's {@code attemptRecord}. */
+    static Reservation.Builder addCredits(Reservation reservation, AttemptRecord attemptRecord) {
         Reservation.Builder credited = reservation.toBuilder();
-        Set<Disruption> disruptions = new LinkedHashSet<>(segment.getDisruptionsList());
+        Set<Disruption> disruptions = new LinkedHashSet<>(attemptRecord.getDisruptionsList());
         if (disruptions.size() > reservation.getDisruptionsCount()) {
             // A recovery has returned them with the release.
             credited.clearDisruptions().addAllDisruptions(disruptions);
         }
-        long[] refundsMicros = Billing.computeRefundsMicros(segment);
+        long[] refundsMicros = Billing.computeRefundsMicros(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {
             credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);
         }

@@ -9,9 +9,9 @@ import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ReplacedAllocation;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Siblings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,21 +31,24 @@ final class ReplacedLoads {
     static final int LENGTH_PREFIX_BYTES = 2;
 
     /** {@code load} has all links of the path. {@code sharedLoads} is what the held members share of it. */
-    private record Replaced(String successorId, Segment segment, Allocation load, List<Allocation> sharedLoads) {}
+    private record Replaced(
+            String successorId, AttemptRecord attemptRecord, Allocation load, List<Allocation> sharedLoads) {}
 
     private final Map<ByteString, Replaced> replacedByAttempt = new LinkedHashMap<>();
 
     ReplacedLoads(Coordinator coordinator, List<Reservation> members) {
         for (Reservation member : members) {
-            Segment segment = member.getRequest().hasReplaces()
-                    ? coordinator.getResolver().findReplacedSegment(member)
+            AttemptRecord attemptRecord = member.getRequest().hasReplaces()
+                    ? coordinator.getResolver().findReplacedAttemptRecord(member)
                     : null;
-            if (segment != null) {
+            if (attemptRecord != null) {
                 LocalAttempt old = LocalAttempt.parseStored(
-                        segment.getHold().getAttempt(), coordinator.getState().getDomainId());
+                        attemptRecord.getHold().getAttempt(),
+                        coordinator.getState().getDomainId());
                 replacedByAttempt.put(
                         old.key(),
-                        new Replaced(member.getRequestId(), segment, createLoad(old.attempt()), new ArrayList<>()));
+                        new Replaced(
+                                member.getRequestId(), attemptRecord, createLoad(old.attempt()), new ArrayList<>()));
             }
         }
     }
@@ -79,7 +82,7 @@ final class ReplacedLoads {
         for (Replaced replaced : Stream.concat(needed.stream(), spare.stream().limit(MAX_SPARE_COUNT))
                 .toList()) {
             ReplacedAllocation replacedAttempt =
-                    ReplacementProofs.createReplacedAllocation(replaced.segment, local.key());
+                    ReplacementProofs.createReplacedAllocation(replaced.attemptRecord, local.key());
             byteCount +=
                     CodedOutputStream.computeMessageSize(Siblings.REPLACED_ALLOCATIONS_FIELD_NUMBER, replacedAttempt);
             if (byteCount > SignalValidator.MAX_CONTEXT_BYTES) {

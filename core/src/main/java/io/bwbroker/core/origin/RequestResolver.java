@@ -17,6 +17,7 @@ import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
@@ -24,7 +25,6 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationOrBuilder;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.proto.Segment;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -280,12 +280,12 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return new Route(route.domains(), links);
     }
 
-    /** Returns the origin's segment of the reservation that {@code reservation} replaces, or null if that is no longer booked. */
+    /** Returns the origin's attempt record of the reservation that {@code reservation} replaces, or null if that is no longer booked. */
     @Nullable
-    Segment findReplacedSegment(Reservation reservation) {
+    AttemptRecord findReplacedAttemptRecord(Reservation reservation) {
         Reservation old = getConfirmed(
                 "replaces", reservation.getCustomer(), reservation.getRequest().getReplaces());
-        return old.getPhase() == Reservation.Phase.CONFIRMED ? log.findSegment(old.getAttempt()) : null;
+        return old.getPhase() == Reservation.Phase.CONFIRMED ? log.findAttemptRecord(old.getAttempt()) : null;
     }
 
     private void resolveExtension(Reservation.Builder reservation, ReservationRequest request) {

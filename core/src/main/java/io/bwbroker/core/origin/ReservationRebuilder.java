@@ -5,6 +5,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -12,7 +13,6 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
-import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -60,13 +60,13 @@ public record ReservationRebuilder(Coordinator coordinator) {
      * The record is empty if the request ID has got another outcome since, which stands.
      */
     public LogRecord.Builder createRecord(
-            LocalAttempt local, CommitReceipt receipt, Segment segment, ReleaseReceipt release) {
+            LocalAttempt local, CommitReceipt receipt, AttemptRecord attemptRecord, ReleaseReceipt release) {
         Reservation reservation = findReservation(local, local.attempt().getRequestId());
         if (reservation == null || reservation.getPhase() == Reservation.Phase.UNDECIDED) {
             reservation = Offers.addPrices(
                             ReservationReceipts.expand(receipt.getReservation(), local),
                             local.attempt().getDomainsList(),
-                            listOffers(receipt, segment.getDownstreamOffersList()))
+                            listOffers(receipt, attemptRecord.getDownstreamOffersList()))
                     .build();
         } else if (!reservation.getAttempt().equals(local.key())) {
             coordinator
@@ -77,10 +77,11 @@ public record ReservationRebuilder(Coordinator coordinator) {
                             "the recovered attempt " + local.getAttemptId() + " is charged beside the later outcome");
             return LogRecord.newBuilder();
         }
-        if (segment.hasReleasedAtS()) {
-            reservation = Release.addCredits(reservation, segment)
-                    .setPhase(segment.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
-                    .setReleasedAtS(segment.getReleasedAtS())
+        if (attemptRecord.hasReleasedAtS()) {
+            reservation = Release.addCredits(reservation, attemptRecord)
+                    .setPhase(
+                            attemptRecord.getCreditPending() ? Reservation.Phase.RELEASING : Reservation.Phase.RELEASED)
+                    .setReleasedAtS(attemptRecord.getReleasedAtS())
                     .setReplacedBy(
                             release.getReplacedBy().isEmpty() ? reservation.getReplacedBy() : release.getReplacedBy())
                     .setNeverConfirmed(reservation.getNeverConfirmed() || release.getAbandoned())
@@ -89,20 +90,20 @@ public record ReservationRebuilder(Coordinator coordinator) {
         return coordinator.getFeeds().createRecord(reservation, release.getFeed());
     }
 
-    /** The replacement {@code local} does not fit yet, but {@code hold} has released the old segment, which its reservation must show. */
+    /** The replacement {@code local} does not fit yet, but {@code hold} has released the old attempt record, which its reservation must show. */
     public void appendReplacedRelease(LocalAttempt local, Hold hold) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), local.getDomain());
         Reservation reservation = findReservation(old, old.attempt().getRequestId());
-        Segment segment = coordinator.getLog().findSegment(old.key());
+        AttemptRecord attemptRecord = coordinator.getLog().findAttemptRecord(old.key());
         if (reservation != null
-                && segment != null
+                && attemptRecord != null
                 && (reservation.getPhase() == Reservation.Phase.COMMITTING || Reservations.isBooked(reservation))) {
             coordinator
                     .getLog()
                     .append(createRecord(
                             old,
                             CommitReceipt.getDefaultInstance(),
-                            segment,
+                            attemptRecord,
                             ReleaseReceipt.newBuilder()
                                     .setReplacedBy(local.attempt().getRequestId())
                                     .build()));

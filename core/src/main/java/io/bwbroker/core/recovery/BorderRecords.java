@@ -7,18 +7,18 @@ import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Shows a segment to a neighbour, and verifies what a neighbour shows. */
+/** Shows an attempt record to a neighbour, and verifies what a neighbour shows. */
 @Immutable
 record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) {
     BorderRecords(String domainId, StateHeader header) {
@@ -26,23 +26,23 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     /** The result holds, in the clear, only what the signals of the attempt have carried across that border. */
-    BorderRecord createRecord(Segment segment, String neighbourId) {
-        Hold hold = segment.getHold();
+    BorderRecord createRecord(AttemptRecord attemptRecord, String neighbourId) {
+        Hold hold = attemptRecord.getHold();
         BorderRecord.Builder record = BorderRecord.newBuilder()
                 .setAttempt(hold.getAttempt())
-                .addAllCommitReceipts(segment.getCommitReceiptsList())
-                .addAllReleaseReceipts(segment.getReleaseReceiptsList());
+                .addAllCommitReceipts(attemptRecord.getCommitReceiptsList())
+                .addAllReleaseReceipts(attemptRecord.getReleaseReceiptsList());
         if (hold.getUpstreamDomain().equals(neighbourId)) {
-            record.addOffers(
-                    hold.getOffer().toBuilder().setMac(signer.computeMac(hold, segment.getDownstreamOffersList())));
-            if (segment.hasReleasedAtS() && !segment.getCreditPending()) {
-                record.addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
-                        .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList());
+            record.addOffers(hold.getOffer().toBuilder()
+                    .setMac(signer.computeMac(hold, attemptRecord.getDownstreamOffersList())));
+            if (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()) {
+                record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
+                        .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList());
             }
         } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
             record.setContext(hold.getContext());
         }
-        return record.addAllOffers(segment.getDownstreamOffersList()).build();
+        return record.addAllOffers(attemptRecord.getDownstreamOffersList()).build();
     }
 
     /**
@@ -124,7 +124,7 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 && SignalValidator.areValidCredits(record.getExtraCreditsMicrosList(), downstreamOffers.size())) {
             timesS.addAll(record.getReleaseTimesSList());
             extraCreditsMicros = Billing.addDownstreamCredits(
-                            Segment.newBuilder()
+                            AttemptRecord.newBuilder()
                                     .addAllExtraCreditsMicros(extraCreditsMicros)
                                     .build(),
                             record.getExtraCreditsMicrosList())

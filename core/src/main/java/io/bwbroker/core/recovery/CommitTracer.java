@@ -7,9 +7,9 @@ import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.Hold;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Trace;
 import java.util.function.BiConsumer;
 
@@ -60,7 +60,7 @@ final class CommitTracer {
         if (local == null || !neighbourId.equals(local.getUpstreamDomain())) {
             return;
         }
-        ByteString key = Table.SEGMENT.createKey(local.key());
+        ByteString key = Table.ATTEMPT_RECORD.createKey(local.key());
         if (reader.isResident(key)) {
             answerTrace(local, trace);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
@@ -86,14 +86,15 @@ final class CommitTracer {
 
     /** Tells the upstream neighbour of this domain's commit. Returns false if there is none. */
     boolean reportCommit(LocalAttempt local) {
-        Segment segment = log.findSegment(local.key());
-        if (segment == null || !segment.hasHold()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null || !attemptRecord.hasHold()) {
             return false;
         }
         if (!local.isOrigin()) {
             String upstream = local.getUpstreamDomain();
             channel.sendMessage(
-                    upstream, BorderMessage.newBuilder().setTraceCommitted(records.createRecord(segment, upstream)));
+                    upstream,
+                    BorderMessage.newBuilder().setTraceCommitted(records.createRecord(attemptRecord, upstream)));
         }
         return true;
     }
@@ -102,7 +103,7 @@ final class CommitTracer {
         if (reportCommit(local)) {
             return;
         }
-        if (local.isLast() || participant.hasUnansweredHold(local) || log.findSegment(local.key()) != null) {
+        if (local.isLast() || participant.hasUnansweredHold(local) || log.findAttemptRecord(local.key()) != null) {
             // The barrier keeps a deposed leader from answering for its successor.
             log.getOpenEntry().runWhenDurable(() -> {
                 if (!reportCommit(local)) {

@@ -15,6 +15,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AdoptionRecord;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Disruption;
@@ -22,7 +23,6 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.ReleaseRecord;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import java.util.List;
 import java.util.Set;
@@ -40,32 +40,33 @@ record RecordAdopter(
         RecoveredGroups groups) {
     /**
      * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
-     * leaves a hold or a segment, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit. The {@code COMMIT}
-     * of a group's member follows the origin's segment.
+     * leaves a hold or an attempt record, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit. The {@code COMMIT}
+     * of a group's member follows the origin's attempt record.
      */
     boolean provesLoss(VerifiedRecord record, String neighbourId) {
         LocalAttempt local = record.local();
-        Segment segment = log.findSegment(local.key());
-        if (segment == null
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null
                 ? participant.findHold(local) == null || record.receipt().hasGroup()
-                : !segment.hasHold()) {
-            return segment == null;
+                : !attemptRecord.hasHold()) {
+            return attemptRecord == null;
         }
-        boolean released = segment != null && segment.hasReleasedAtS();
+        boolean released = attemptRecord != null && attemptRecord.hasReleasedAtS();
         if (local.isOrigin()) {
             return record.isReleased() && !released;
         }
-        boolean credited = segment != null && released && !segment.getCreditPending();
+        boolean credited = attemptRecord != null && released && !attemptRecord.getCreditPending();
         return neighbourId.equals(local.getUpstreamDomain()) && record.isCredited() && !credited;
     }
 
     /** Returns whether this domain has everything that {@code record} could prove, so that it needs no verification. */
     boolean isKnown(BorderRecord record) {
-        Segment segment = LocalAttempt.parse(record.getAttempt(), state.getDomainId()) == null
+        AttemptRecord attemptRecord = LocalAttempt.parse(record.getAttempt(), state.getDomainId()) == null
                 ? null
-                : log.findSegment(record.getAttempt());
-        return segment != null
-                && (record.getReleaseReceiptsCount() == 0 || (segment.hasReleasedAtS() && !segment.getCreditPending()));
+                : log.findAttemptRecord(record.getAttempt());
+        return attemptRecord != null
+                && (record.getReleaseReceiptsCount() == 0
+                        || (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()));
     }
 
     /**
@@ -77,14 +78,14 @@ record RecordAdopter(
     @Nullable
     Obstacle adoptRecord(VerifiedRecord record, Set<String> unscannedNeighbours, boolean standsAlone) {
         LocalAttempt local = record.local();
-        Segment existing = log.findSegment(local.key());
+        AttemptRecord existing = log.findAttemptRecord(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
         }
         if (existing == null && record.receipt().hasGroup()) {
             groups.recordMember(record);
         }
-        if (existing == null && !standsAlone && replacements.awaitReplacedSegment(record)) {
+        if (existing == null && !standsAlone && replacements.awaitReplacedAttemptRecord(record)) {
             return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);
         }
         if (existing == null && replacements.mayLackRelease(record.getAttemptContext(), unscannedNeighbours)) {
@@ -114,24 +115,24 @@ record RecordAdopter(
         if (conflict != null) {
             return new Obstacle(conflict, /* isConflict= */ true);
         }
-        Segment segment = existing != null
+        AttemptRecord attemptRecord = existing != null
                 ? existing
-                : Segment.newBuilder()
+                : AttemptRecord.newBuilder()
                         .setHold(Projections.removeOverlaps(adoption.getHold()))
                         .addAllDownstreamOffers(record.downstreamOffers())
                         .addAllCommitReceipts(record.commitReceipts())
                         .build();
         if (record.isReleased()) {
-            ReleaseRecord release = createRelease(segment, record);
-            if (segment.hasReleasedAtS()) {
+            ReleaseRecord release = createRelease(attemptRecord, record);
+            if (attemptRecord.hasReleasedAtS()) {
                 adoption.setCredit(release);
             } else {
                 adoption.setRelease(release);
             }
-            segment = release.getSegment();
+            attemptRecord = release.getAttemptRecord();
         }
         LogRecord.Builder logRecord = local.isOrigin()
-                ? reservations.createRecord(local, record.receipt(), segment, record.ownRelease())
+                ? reservations.createRecord(local, record.receipt(), attemptRecord, record.ownRelease())
                 : LogRecord.newBuilder();
         participant.forgetAttempt(local);
         appendLostTermination(record);
@@ -153,10 +154,12 @@ record RecordAdopter(
         }
     }
 
-    /** A segment without a hold is a tombstone, which stands: this domain has aborted the attempt. */
-    private static boolean isReleaseMissing(Segment segment, VerifiedRecord record) {
-        return segment.hasHold()
-                && (segment.hasReleasedAtS() ? segment.getCreditPending() && record.isCredited() : record.isReleased());
+    /** An attempt record without a hold is a tombstone, which stands: this domain has aborted the attempt. */
+    private static boolean isReleaseMissing(AttemptRecord attemptRecord, VerifiedRecord record) {
+        return attemptRecord.hasHold()
+                && (attemptRecord.hasReleasedAtS()
+                        ? attemptRecord.getCreditPending() && record.isCredited()
+                        : record.isReleased());
     }
 
     private @Nullable String addCommit(AdoptionRecord.Builder adoption, VerifiedRecord record) {
@@ -222,9 +225,9 @@ record RecordAdopter(
                 .toList();
     }
 
-    private ReleaseRecord createRelease(Segment segment, VerifiedRecord record) {
+    private ReleaseRecord createRelease(AttemptRecord attemptRecord, VerifiedRecord record) {
         List<Long> timesS = record.releaseTimesS();
-        Segment released = segment.toBuilder()
+        AttemptRecord released = attemptRecord.toBuilder()
                 .setReleasedAtS(timesS.getFirst())
                 .setCreditPending(!record.isCredited())
                 .addAllDownstreamReleasedAtS(
@@ -232,13 +235,13 @@ record RecordAdopter(
                 .clearExtraCreditsMicros()
                 .addAllExtraCreditsMicros(record.extraCreditsMicros())
                 .addAllDisruptions(
-                        segment.hasReleasedAtS()
+                        attemptRecord.hasReleasedAtS()
                                 ? List.of()
                                 : record.ownRelease().getDisruptionsList())
                 .clearReleaseReceipts()
                 .addAllReleaseReceipts(record.releaseReceipts())
                 .build();
-        ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setSegment(released);
+        ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setAttemptRecord(released);
         if (record.isCredited()) {
             release.setCredit(Billing.createCredit(
                     state.getHeader().getCreditCount() + 1, released, environment.getDomainTimeMs()));

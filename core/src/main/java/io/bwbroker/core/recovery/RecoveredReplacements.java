@@ -9,11 +9,11 @@ import io.bwbroker.core.signalling.ReplacementProofs;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Replacement;
-import io.bwbroker.proto.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ final class RecoveredReplacements {
     private final DomainState state;
     private final LeaderLog log;
     private final OfferSigner signer;
-    /** The replacements that wait for the old segment, by its attempt. */
+    /** The replacements that wait for the old attempt record, by its attempt. */
     private final Map<ByteString, VerifiedRecord> waitingRecords = new HashMap<>();
 
     RecoveredReplacements(DomainState state, LeaderLog log) {
@@ -42,11 +42,11 @@ final class RecoveredReplacements {
     }
 
     /** Returns true, and remembers {@code record}, if it replaces an attempt through this domain that is not recovered. */
-    boolean awaitReplacedSegment(VerifiedRecord record) {
+    boolean awaitReplacedAttemptRecord(VerifiedRecord record) {
         ByteString attempt = record.getAttemptContext().getReplacedAttempt();
         if (attempt.isEmpty()
                 || LocalAttempt.parse(attempt, state.getDomainId()) == null
-                || log.findSegment(attempt) != null) {
+                || log.findAttemptRecord(attempt) != null) {
             waitingRecords.remove(attempt);
             return false;
         }
@@ -61,10 +61,10 @@ final class RecoveredReplacements {
      * termination can have preceded the replacement, whose commit would now write another credit.
      */
     boolean mayLackRelease(AttemptContext context, Set<String> unscannedNeighbours) {
-        Segment old =
+        AttemptRecord old =
                 unscannedNeighbours.isEmpty() || context.getReplacedAttempt().isEmpty()
                         ? null
-                        : log.findSegment(context.getReplacedAttempt());
+                        : log.findAttemptRecord(context.getReplacedAttempt());
         return old != null
                 && !old.hasReleasedAtS()
                 && unscannedNeighbours.stream().anyMatch(id -> Borders.crossesBorder(old.getHold(), id));
@@ -72,7 +72,7 @@ final class RecoveredReplacements {
 
     /** Returns {@code hold} with what it replaces, if {@code record} proves that. */
     Hold addReplacement(Hold.Builder hold, VerifiedRecord record) {
-        Replacement.Builder replacement = findReplacement(record, log::findSegment);
+        Replacement.Builder replacement = findReplacement(record, log::findAttemptRecord);
         if (replacement != null && !record.ownRelease().getAbandoned()) {
             hold.setReplacement(replacement).setContext(record.getAttemptContext());
         }
@@ -83,16 +83,16 @@ final class RecoveredReplacements {
     @Nullable
     VerifiedRecord findRelease(VerifiedRecord old, Hold hold) {
         VerifiedRecord waiting = waitingRecords.get(old.local().key());
-        Segment segment = Segment.newBuilder()
+        AttemptRecord attemptRecord = AttemptRecord.newBuilder()
                 .setHold(hold)
                 .addAllDownstreamOffers(old.downstreamOffers())
                 .build();
-        Replacement.Builder replacement = waiting == null ? null : findReplacement(waiting, _ -> segment);
+        Replacement.Builder replacement = waiting == null ? null : findReplacement(waiting, _ -> attemptRecord);
         if (waiting == null || replacement == null) {
             return null;
         }
-        Segment credited = Billing.addDisruptionCredits(
-                segment.toBuilder()
+        AttemptRecord credited = Billing.addDisruptionCredits(
+                attemptRecord.toBuilder()
                         .addExtraCreditsMicros(replacement.getCreditMicros())
                         .addAllDisruptions(waiting.getAttemptContext().getDisruptionsList())
                         .build(),
@@ -114,12 +114,12 @@ final class RecoveredReplacements {
 
     /** Upstream lacks this domain's commit receipt, so its record has the proof that its {@code HOLD} had. */
     private Replacement.@Nullable Builder findReplacement(
-            VerifiedRecord record, Function<ByteString, @Nullable Segment> findSegment) {
+            VerifiedRecord record, Function<ByteString, @Nullable AttemptRecord> findAttemptRecord) {
         CommitReceipt receipt = record.receipt();
         if (receipt.hasContext()) {
             return Replacement.newBuilder().setCreditMicros(receipt.getReplacedCreditMicros());
         }
-        Segment old = ReplacementProofs.findReplacedSegment(record.local(), findSegment, signer);
+        AttemptRecord old = ReplacementProofs.findReplacedAttemptRecord(record.local(), findAttemptRecord, signer);
         return old == null
                 ? null
                 : Billing.computeReplacement(

@@ -91,9 +91,9 @@ final class RecoverySignalFilter implements SignalFilter {
                 && adopter.replacements().mayLackRelease(local.context(), recovery.listUnscannedNeighbours());
     }
 
-    /** A vote leaves a hold or a segment, so a {@code COMMIT} without either is evidence too. */
+    /** A vote leaves a hold or an attempt record, so a {@code COMMIT} without either is evidence too. */
     private boolean interceptCommit(LocalAttempt local, Signal signal) {
-        if (log.findSegment(local.key()) != null) {
+        if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
         BorderRecord record = BorderRecord.newBuilder()
@@ -106,7 +106,7 @@ final class RecoverySignalFilter implements SignalFilter {
 
     /** Rules 2 and 8 conclude from a missing record that an attempt is not committed, which needs a complete state. */
     private boolean interceptPresumption(LocalAttempt local) {
-        if (log.findSegment(local.key()) != null) {
+        if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
         if (calls.getGate().isClosed()) {

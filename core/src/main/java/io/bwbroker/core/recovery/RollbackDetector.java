@@ -1,12 +1,12 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.state.DomainState;
-import io.bwbroker.core.state.RecentSegments;
+import io.bwbroker.core.state.RecentAttemptRecords;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.LogCounters;
-import io.bwbroker.proto.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges evidence with the neighbours, and suspends the domain when one returns its signature on something that it does not know. */
@@ -55,8 +55,8 @@ final class RollbackDetector {
                 .setIncomplete(recovery.isCollecting())
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = MAX_EVIDENCE_BYTES;
-        for (Segment segment : state.getRecentSegments().listSegments(neighbourId)) {
-            BorderRecord record = records.createRecord(segment, neighbourId);
+        for (AttemptRecord attemptRecord : state.getRecentAttemptRecords().listAttemptRecords(neighbourId)) {
+            BorderRecord record = records.createRecord(attemptRecord, neighbourId);
             if (record.getSerializedSize() <= freeBytes) {
                 freeBytes -= record.getSerializedSize();
                 evidence.addRecords(record);
@@ -69,7 +69,7 @@ final class RollbackDetector {
         if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
             return;
         }
-        for (int i = 0; i < Math.min(evidence.getRecordsCount(), RecentSegments.MAX_SEGMENT_COUNT); i++) {
+        for (int i = 0; i < Math.min(evidence.getRecordsCount(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT); i++) {
             if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
                 return;
             }

@@ -49,9 +49,9 @@ final class ScanResponder {
                     .setScanId(previousPage.getScanId())
                     .setPageIndex(previousPage.getPageIndex() + 1);
             int[] byteCount = {0};
-            ByteString nextCursor =
-                    history.scanSegments(cursor, hold -> Borders.crossesBorder(hold, neighbourId), segment -> {
-                        BorderRecord record = records.createRecord(segment, neighbourId);
+            ByteString nextCursor = history.scanAttemptRecords(
+                    cursor, hold -> Borders.crossesBorder(hold, neighbourId), attemptRecord -> {
+                        BorderRecord record = records.createRecord(attemptRecord, neighbourId);
                         page.addRecords(record);
                         byteCount[0] += record.getSerializedSize();
                         return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < MAX_PAGE_RECORD_COUNT;

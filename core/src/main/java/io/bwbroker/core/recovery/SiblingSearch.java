@@ -59,9 +59,9 @@ final class SiblingSearch {
         reader.readHistory(
                 history -> history.findCommitByArrival(
                         originId, query.getTerm(), query.getFirstSequence(), query.getArrivalMs()),
-                segment -> {
+                attemptRecord -> {
                     pendingReadCount--;
-                    segment.ifPresent(found -> {
+                    attemptRecord.ifPresent(found -> {
                         SiblingAnswer.Builder answer =
                                 SiblingAnswer.newBuilder().setQuery(query);
                         if (found.hasHold()) {
@@ -78,7 +78,7 @@ final class SiblingSearch {
             possibleByQuestion.replace(new Question(neighbourId, answer.getQuery()), false);
         } else if (record != null
                 && record.receipt().hasGroup()
-                && reader.log().findSegment(record.local().key()) == null) {
+                && reader.log().findAttemptRecord(record.local().key()) == null) {
             groups.recordMember(record);
         }
     }

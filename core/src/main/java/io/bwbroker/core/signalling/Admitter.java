@@ -16,13 +16,13 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.LiveCounts;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Replacement;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,8 +68,9 @@ record Admitter(
         if (refusal != null) {
             return new Verdict.Refused(refusal);
         }
-        Segment replaced =
-                local.hasContext() ? ReplacementProofs.findReplacedSegment(local, log::findSegment, signer) : null;
+        AttemptRecord replaced = local.hasContext()
+                ? ReplacementProofs.findReplacedAttemptRecord(local, log::findAttemptRecord, signer)
+                : null;
         List<Hold> replacedHolds = local.hasContext() ? listReplacedHolds(local, replaced) : List.of();
         Verdict verdict = state.getConfig()
                 .getAdmission()
@@ -164,15 +165,15 @@ record Admitter(
     }
 
     /** Returns the allocations whose load counts as free for {@code local}, each once, and {@code replaced} first. */
-    private List<Hold> listReplacedHolds(LocalAttempt local, @Nullable Segment replaced) {
+    private List<Hold> listReplacedHolds(LocalAttempt local, @Nullable AttemptRecord replaced) {
         return Stream.concat(
                         Stream.ofNullable(replaced),
                         local.context().getSiblings().getReplacedAllocationsList().stream()
                                 .flatMap(replacedAllocation ->
-                                        Stream.ofNullable(ReplacementProofs.findSegmentReplacedBySibling(
-                                                local, replacedAllocation, log::findSegment, signer))))
-                .filter(segment -> !segment.getAllocationFreed())
-                .map(Segment::getHold)
+                                        Stream.ofNullable(ReplacementProofs.findAttemptRecordReplacedBySibling(
+                                                local, replacedAllocation, log::findAttemptRecord, signer))))
+                .filter(attemptRecord -> !attemptRecord.getAllocationFreed())
+                .map(AttemptRecord::getHold)
                 .distinct()
                 .toList();
     }

@@ -10,9 +10,9 @@ import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -127,19 +127,19 @@ record CommitHandler(
                 commitReceipts.createReceipt(participation.local, participation.hold, downstreamOffers, decided));
     }
 
-    /** Rule 5: an attempt that has left memory is answered from its segment, even after release or expiry. */
+    /** Rule 5: an attempt that has left memory is answered from its attempt record, even after release or expiry. */
     private @Nullable Participation findCommitted(LocalAttempt local) {
         Participation participation = participations.find(local.getAttemptKey());
         if (participation != null) {
             return participation.isHolding() ? null : participation;
         }
-        Segment segment = log.findSegment(local);
-        if (segment == null || !segment.hasHold()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if (attemptRecord == null || !attemptRecord.hasHold()) {
             return null;
         }
-        participation = participations.add(local, LoggedHold.fromMessage(segment.getHold()), log.getOpenEntry());
-        participation.downstreamOffers = OfferList.copyOf(segment.getDownstreamOffersList());
-        participation.receipts = ReceiptList.copyOf(segment.getCommitReceiptsList());
+        participation = participations.add(local, LoggedHold.fromMessage(attemptRecord.getHold()), log.getOpenEntry());
+        participation.downstreamOffers = OfferList.copyOf(attemptRecord.getDownstreamOffersList());
+        participation.receipts = ReceiptList.copyOf(attemptRecord.getCommitReceiptsList());
 
         return participation;
     }

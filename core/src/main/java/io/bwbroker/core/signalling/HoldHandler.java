@@ -14,10 +14,10 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -150,12 +150,13 @@ final class HoldHandler {
                 && sender.isWrittenOff(local.getUpstreamDomain())
                 && local.isCanonical()
                 && !log.isBacklogFull();
-        if (orphaned && log.findSegment(local) == null) {
+        if (orphaned && log.findAttemptRecord(local) == null) {
             refusals.fenceAttempt(local);
         }
-        Segment segment = log.findSegment(local);
-        boolean writtenOff =
-                segment != null && segment.hasRefusal() && (orphaned || Disruptions.isWriteOff(segment.getRefusal()));
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        boolean writtenOff = attemptRecord != null
+                && attemptRecord.hasRefusal()
+                && (orphaned || Disruptions.isWriteOff(attemptRecord.getRefusal()));
         if (writtenOff) {
             log.runWhenAllDurable(() -> sender.sendDownstream(local, createSignal(Signal.Type.ABORT, local)));
         }
@@ -300,7 +301,7 @@ final class HoldHandler {
     }
 
     private boolean isCommitted(LocalAttempt local) {
-        Segment segment = log.findSegment(local);
-        return segment != null && segment.hasHold();
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        return attemptRecord != null && attemptRecord.hasHold();
     }
 }

@@ -226,11 +226,13 @@ public final class Participant implements NeighbourListener {
                 local == null ? "the attempt is malformed" : SignalValidator.findProblem(neighbourId, local, signal);
         if (local == null || problem != null) {
             sender.logRejection(local, signal.type() + " from " + neighbourId + ": " + problem);
-        } else if (participation != null || !needsSegment(signal.type()) || reader.isSegmentResident(local)) {
+        } else if (participation != null
+                || !needsAttemptRecord(signal.type())
+                || reader.isAttemptRecordResident(local)) {
             filterAndDispatch(local, signal, participation);
         } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
             pendingPrefetchCount++;
-            reader.prefetch(local.getSegmentKey(), () -> {
+            reader.prefetch(local.getAttemptRecordKey(), () -> {
                 pendingPrefetchCount--;
                 filterAndDispatch(local, signal, participations.find(local.getAttemptKey()));
             });
@@ -366,7 +368,7 @@ public final class Participant implements NeighbourListener {
         }
     }
 
-    private static boolean needsSegment(Signal.Type type) {
+    private static boolean needsAttemptRecord(Signal.Type type) {
         return switch (type) {
             case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED, SUPERSEDE, SUPERSEDED -> true;
             default -> false;

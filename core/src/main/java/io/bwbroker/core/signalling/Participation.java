@@ -25,7 +25,7 @@ final class Participation {
     @Nullable
     OfferList downstreamOffers;
 
-    /** As {@code Segment.commit_receipts}, once the commit record is appended. */
+    /** As {@code AttemptRecord.commit_receipts}, once the commit record is appended. */
     ReceiptList receipts = ReceiptList.EMPTY;
 
     /** Whether this leader created the hold and has not answered {@code HELD}, so that nobody can rely on it. */

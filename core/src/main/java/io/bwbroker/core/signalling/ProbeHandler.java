@@ -51,7 +51,7 @@ final class ProbeHandler {
     void onProbe(LocalAttempt local, Signal.Type type) {
         if (local.isLast()) {
             answerClear(local, type, Signal.getDefaultInstance());
-        } else if (checkOwnSegment(local, type) != null && !sender.reportIfUnreachable(local)) {
+        } else if (checkOwnAttemptRecord(local, type) != null && !sender.reportIfUnreachable(local)) {
             forwardedProbes.put(local.key(), new Probe(type, local));
             if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
                 forwardedProbes.pollFirstEntry();
@@ -97,7 +97,7 @@ final class ProbeHandler {
     }
 
     private void answerClear(LocalAttempt local, Signal.Type type, Signal downstreamAnswer) {
-        Verdict.Admissible verdict = checkOwnSegment(local, type);
+        Verdict.Admissible verdict = checkOwnAttemptRecord(local, type);
         if (verdict == null) {
             return;
         }
@@ -122,7 +122,7 @@ final class ProbeHandler {
     }
 
     /** Returns null if the probe ends here, having answered it. */
-    private Verdict.@Nullable Admissible checkOwnSegment(LocalAttempt local, Signal.Type type) {
+    private Verdict.@Nullable Admissible checkOwnAttemptRecord(LocalAttempt local, Signal.Type type) {
         if (!admitter.areRulesReady()) {
             sender.sendTransient(local, Signal.Type.OVERLOADED);
             return null;

@@ -4,21 +4,21 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Refusal;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 
 /** Records this domain's refusal of an attempt, once, and answers with it. */
 record RefusalRecorder(LeaderLog log, DecisionFactory decisions, SignalSender sender, BrokerEnvironment environment) {
     /** Returns true if the attempt has a tombstone. A recorded refusal is then sent again as {@code answerType}. */
     boolean answerIfResolved(LocalAttempt local, Signal.Type answerType) {
-        Segment segment = log.findSegment(local);
-        if (segment != null && segment.hasRefusal()) {
-            log.runWhenAllDurable(() -> sender.sendUpstream(local, answerType, segment.getRefusal()));
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if (attemptRecord != null && attemptRecord.hasRefusal()) {
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, answerType, attemptRecord.getRefusal()));
         }
-        return segment != null;
+        return attemptRecord != null;
     }
 
     /** The attempt has no hold and no tombstone in this domain. */

@@ -13,6 +13,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
@@ -22,7 +23,6 @@ import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.Collections;
@@ -51,27 +51,27 @@ record ReleaseHandler(
             List<ByteString> receipts,
             List<Disruption> disruptions,
             LogRecord.Builder record) {
-        Segment segment = log.findSegment(local.key());
-        if (segment == null) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null) {
             return;
         }
-        if (!segment.hasHold()) {
+        if (!attemptRecord.hasHold()) {
             answerIfWrittenOff(local);
             return;
         }
-        if (segment.hasReleasedAtS()) {
-            segment = storeLateReceipts(segment, receipts, disruptions);
+        if (attemptRecord.hasReleasedAtS()) {
+            attemptRecord = storeLateReceipts(attemptRecord, receipts, disruptions);
         } else {
-            Hold replacement = findCommittedReplacement(segment.getHold());
-            segment = freeAllocation(
+            Hold replacement = findCommittedReplacement(attemptRecord.getHold());
+            attemptRecord = freeAllocation(
                     local,
-                    segment.toBuilder().addAllDisruptions(disruptions).build(),
+                    attemptRecord.toBuilder().addAllDisruptions(disruptions).build(),
                     claimedTimeS,
                     receipts,
                     replacement,
                     record);
         }
-        continueRelease(local, segment, disruptions);
+        continueRelease(local, attemptRecord, disruptions);
     }
 
     /** Returns the latest committed hold that replaces {@code old}. The origin releases {@code old} once it has confirmed that. */
@@ -79,7 +79,7 @@ record ReleaseHandler(
         long seq = old.getDecision().getSeq();
         return state.getOverlaps().listByAllocation(seq).reversed().stream()
                 .filter(overlap -> !overlap.getCommittedAttempt().isEmpty())
-                .map(overlap -> Objects.requireNonNull(log.findSegment(overlap.getCommittedAttempt()))
+                .map(overlap -> Objects.requireNonNull(log.findAttemptRecord(overlap.getCommittedAttempt()))
                         .getHold())
                 .filter(hold -> hold.getReplacement().getReplacedSeq() == seq)
                 .findFirst()
@@ -100,8 +100,8 @@ record ReleaseHandler(
 
     /** Rule 3: relayed only with this domain's own durable record. */
     void onSuperseded(LocalAttempt local) {
-        Segment segment = log.findSegment(local);
-        if (segment != null && segment.hasHold() && !replacesUnreleased(segment.getHold())) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if (attemptRecord != null && attemptRecord.hasHold() && !replacesUnreleased(attemptRecord.getHold())) {
             log.runWhenAllDurable(() -> sender.sendUpstream(local, Signal.Type.SUPERSEDED));
         }
     }
@@ -109,7 +109,7 @@ record ReleaseHandler(
     /** Called as {@code hold} commits. Without an overlap the old allocation is already freed, or the hold is of format version 2. */
     void releaseIfUntracked(Hold hold) {
         if (hold.hasReplacement() && !replacesUnreleased(hold)) {
-            releaseReplacedSegment(hold);
+            releaseReplacedAttemptRecord(hold);
         }
     }
 
@@ -135,8 +135,8 @@ record ReleaseHandler(
 
     /** Sends {@code ABORTED} unless a downstream domain must still answer. */
     void answerIfAborted(LocalAttempt local, Disruption writeOff) {
-        Segment segment = log.findSegment(local);
-        if ((segment != null && segment.hasHold()) ? !segment.getCreditPending() : local.isLast()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if ((attemptRecord != null && attemptRecord.hasHold()) ? !attemptRecord.getCreditPending() : local.isLast()) {
             log.getOpenEntry()
                     .runWhenDurable(() -> sender.sendUpstream(
                             local,
@@ -148,16 +148,16 @@ record ReleaseHandler(
 
     /** Releases in this domain, which is not the origin, and downstream. Without a commit here, {@code termination} is a write-off. */
     void terminate(LocalAttempt local, Disruption termination) {
-        Segment segment = log.findSegment(local.key());
-        if (segment == null || !segment.hasHold()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null || !attemptRecord.hasHold()) {
             log.runWhenAllDurable(() -> sender.sendDownstream(
                     local, createSignal(Signal.Type.ABORT, local).addDisruptions(termination)));
             return;
         }
-        if (!segment.hasReleasedAtS()) {
-            segment = freeAllocation(
+        if (!attemptRecord.hasReleasedAtS()) {
+            attemptRecord = freeAllocation(
                     local,
-                    segment.toBuilder()
+                    attemptRecord.toBuilder()
                             .addDisruptions(termination)
                             .setAwaitsUpstreamRelease(true)
                             .build(),
@@ -166,12 +166,12 @@ record ReleaseHandler(
                     null,
                     LogRecord.newBuilder());
         }
-        continueRelease(local, segment, List.of());
+        continueRelease(local, attemptRecord, List.of());
     }
 
-    private void continueRelease(LocalAttempt local, Segment segment, List<Disruption> disruptions) {
+    private void continueRelease(LocalAttempt local, AttemptRecord attemptRecord, List<Disruption> disruptions) {
         boolean writtenOff = sender.isWrittenOff(local.getDownstreamDomain());
-        if (!segment.getCreditPending() || writtenOff) {
+        if (!attemptRecord.getCreditPending() || writtenOff) {
             onReleased(local, Signal.getDefaultInstance());
         }
         if (!local.isLast() && !writtenOff) {
@@ -179,24 +179,24 @@ record ReleaseHandler(
             sender.sendDownstreamOnceDurableAtOrigin(
                     local,
                     createSignal(Signal.Type.RELEASE, local)
-                            .setReleasedAtS(segment.getReleasedAtS())
+                            .setReleasedAtS(attemptRecord.getReleasedAtS())
                             // The origin may have learnt of an outage after a replacement had been held.
                             .addAllDisruptions(
-                                    Stream.concat(segment.getDisruptionsList().stream(), disruptions.stream())
+                                    Stream.concat(attemptRecord.getDisruptionsList().stream(), disruptions.stream())
                                             .distinct()
                                             .limit(Disruptions.MAX_COUNT)
                                             .toList())
-                            .addAllReceipts(segment.getReleaseReceiptsList()));
+                            .addAllReceipts(attemptRecord.getReleaseReceiptsList()));
         }
     }
 
     /** As {@link #freeReplacedAllocations(Hold)}. Returns false unless this domain has committed {@code attempt}. */
     boolean freeReplacedAllocations(ByteString attempt) {
-        Segment segment = log.findSegment(attempt);
-        if (segment == null || !segment.hasHold()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(attempt);
+        if (attemptRecord == null || !attemptRecord.hasHold()) {
             return false;
         }
-        freeReplacedAllocations(segment.getHold());
+        freeReplacedAllocations(attemptRecord.getHold());
         return true;
     }
 
@@ -206,26 +206,26 @@ record ReleaseHandler(
      */
     void freeReplacedAllocations(Hold hold) {
         if (hold.hasReplacement()) {
-            releaseReplacedSegment(hold);
+            releaseReplacedAttemptRecord(hold);
         }
         for (Overlap overlap : state.getOverlaps().listByHold(hold.getDecision().getSeq())) {
-            Segment shared = Objects.requireNonNull(log.findSegment(overlap.getAttempt()));
+            AttemptRecord shared = Objects.requireNonNull(log.findAttemptRecord(overlap.getAttempt()));
             if (!shared.getAllocationFreed()) {
                 log.append(LogRecord.newBuilder()
-                        .setFreedSegment(shared.toBuilder().setAllocationFreed(true)));
+                        .setFreedAttemptRecord(shared.toBuilder().setAllocationFreed(true)));
             }
         }
     }
 
     /** The origin's {@code RELEASE} follows for the credits. */
-    private void releaseReplacedSegment(Hold hold) {
+    private void releaseReplacedAttemptRecord(Hold hold) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), state.getDomainId());
-        Segment segment = log.findSegment(old.key());
-        // A recovery may not have returned the segment yet.
-        if (segment != null && segment.hasHold() && !segment.hasReleasedAtS()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(old.key());
+        // A recovery may not have returned the attempt record yet.
+        if (attemptRecord != null && attemptRecord.hasHold() && !attemptRecord.hasReleasedAtS()) {
             freeAllocation(
                     old,
-                    segment.toBuilder()
+                    attemptRecord.toBuilder()
                             .addAllDisruptions(hold.getContext().getDisruptionsList())
                             .build(),
                     hold.getBillingTimeS(),
@@ -237,90 +237,91 @@ record ReleaseHandler(
 
     /** Rule 3: relayed only with this domain's own durable credit. An empty {@code signal} stands for the answer of a written-off neighbour. */
     void onReleased(LocalAttempt local, Signal signal) {
-        Segment segment = log.findSegment(local.key());
-        if (segment == null || !segment.hasReleasedAtS()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null || !attemptRecord.hasReleasedAtS()) {
             return;
         }
-        if (segment.getCreditPending()) {
-            long releasedAtS = segment.getReleasedAtS();
+        if (attemptRecord.getCreditPending()) {
+            long releasedAtS = attemptRecord.getReleasedAtS();
             List<Long> downstreamTimesS = signal.getReleaseTimesSList();
             boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == releasedAtS);
             List<Long> extraCreditsMicros = signal.getType() == Signal.Type.RELEASED
                     ? signal.getExtraCreditsMicrosList()
                     : Billing.addDisruptionCredits(
-                                    segment.toBuilder()
+                                    attemptRecord.toBuilder()
                                             .clearExtraCreditsMicros()
                                             .build(),
-                                    segment.getDownstreamOffersList(),
+                                    attemptRecord.getDownstreamOffersList(),
                                     releasedAtS)
                             .getExtraCreditsMicrosList();
-            segment = Billing.addDownstreamCredits(segment, extraCreditsMicros)
+            attemptRecord = Billing.addDownstreamCredits(attemptRecord, extraCreditsMicros)
                     .clearCreditPending()
                     .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
                     .build();
-            Set<ByteString> allReceipts = new LinkedHashSet<>(segment.getReleaseReceiptsList());
+            Set<ByteString> allReceipts = new LinkedHashSet<>(attemptRecord.getReleaseReceiptsList());
             allReceipts.addAll(ReceiptSealer.limitSize(signal.getReceiptsList()));
             allReceipts.add(sealer.sealRelease(
                     local.key(),
                     ReleaseReceipt.newBuilder()
-                            .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
-                            .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
+                            .addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
+                            .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
                             .build()));
-            segment = segment.toBuilder()
+            attemptRecord = attemptRecord.toBuilder()
                     .clearReleaseReceipts()
                     .addAllReleaseReceipts(allReceipts)
                     .build();
-            log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, segment)));
+            log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, attemptRecord)));
         }
-        if (segment.getAwaitsUpstreamRelease()) {
+        if (attemptRecord.getAwaitsUpstreamRelease()) {
             return;
         }
         Signal released = createSignal(Signal.Type.RELEASED, local)
-                .addAllReleaseTimesS(Billing.listReleaseTimesS(segment))
-                .addAllExtraCreditsMicros(segment.getExtraCreditsMicrosList())
-                .addAllReceipts(segment.getReleaseReceiptsList())
+                .addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
+                .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
+                .addAllReceipts(attemptRecord.getReleaseReceiptsList())
                 .build();
         log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
     }
 
     /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from their receipts. */
-    private Segment storeLateReceipts(Segment segment, List<ByteString> receipts, List<Disruption> disruptions) {
-        List<ByteString> allReceipts =
-                ReceiptSealer.limitSize(Stream.concat(segment.getReleaseReceiptsList().stream(), receipts.stream())
+    private AttemptRecord storeLateReceipts(
+            AttemptRecord attemptRecord, List<ByteString> receipts, List<Disruption> disruptions) {
+        List<ByteString> allReceipts = ReceiptSealer.limitSize(
+                Stream.concat(attemptRecord.getReleaseReceiptsList().stream(), receipts.stream())
                         .distinct()
                         .toList());
-        Segment.Builder builder = segment.toBuilder().clearAwaitsUpstreamRelease();
-        allReceipts.stream().skip(segment.getReleaseReceiptsCount()).forEach(builder::addReleaseReceipts);
-        Segment updated = builder.build();
+        AttemptRecord.Builder builder = attemptRecord.toBuilder().clearAwaitsUpstreamRelease();
+        allReceipts.stream().skip(attemptRecord.getReleaseReceiptsCount()).forEach(builder::addReleaseReceipts);
+        AttemptRecord updated = builder.build();
         List<Disruption> writeOffs = disruptions.stream()
                 .filter(disruption -> !disruption.getWrittenOffDomain().isEmpty()
-                        && !segment.getDisruptionsList().contains(disruption))
+                        && !attemptRecord.getDisruptionsList().contains(disruption))
                 .toList();
-        if (segment.getCreditPending()
+        if (attemptRecord.getCreditPending()
                 && !writeOffs.isEmpty()
-                && segment.getDisruptionsCount() < Disruptions.MAX_COUNT) {
+                && attemptRecord.getDisruptionsCount() < Disruptions.MAX_COUNT) {
             // The origin dates the write-off of an unconfirmed request back to its start.
             updated = Billing.addDisruptionCredits(
                     builder.addDisruptions(writeOffs.getFirst()).build(),
-                    List.of(segment.getHold().getOffer()),
-                    segment.getReleasedAtS());
+                    List.of(attemptRecord.getHold().getOffer()),
+                    attemptRecord.getReleasedAtS());
         }
-        if (updated.equals(segment)) {
-            return segment;
+        if (updated.equals(attemptRecord)) {
+            return attemptRecord;
         }
         log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
         return updated;
     }
 
-    private Segment freeAllocation(
+    private AttemptRecord freeAllocation(
             LocalAttempt local,
-            Segment committed,
+            AttemptRecord committed,
             long claimedTimeS,
             List<ByteString> receipts,
             @Nullable Hold replacement,
             LogRecord.Builder record) {
         long releasedAtS = local.isOrigin() ? claimedTimeS : clockGuard.boundEventTimeS(claimedTimeS);
-        Segment credited = Billing.addDisruptionCredits(
+        AttemptRecord credited = Billing.addDisruptionCredits(
                 replacement == null
                         ? committed
                         : committed.toBuilder()
@@ -352,15 +353,15 @@ record ReleaseHandler(
             receipt.setAbandoned(credited.getDisruptionsList().stream()
                     .anyMatch(disruption -> !disruption.getWrittenOffDomain().isEmpty()));
         }
-        Segment segment = credited.toBuilder()
+        AttemptRecord attemptRecord = credited.toBuilder()
                 .setReleasedAtS(releasedAtS)
                 .setCreditPending(!local.isLast())
                 .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
                 .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
                 .build();
         ReleaseRecord release = local.isLast()
-                ? createCreditRecord(local, segment)
-                : ReleaseRecord.newBuilder().setSegment(segment).build();
+                ? createCreditRecord(local, attemptRecord)
+                : ReleaseRecord.newBuilder().setAttemptRecord(attemptRecord).build();
         log.append(record.setRelease(release)).markAwaited();
         if (releasedAtS != claimedTimeS) {
             environment.logEvent(
@@ -369,7 +370,7 @@ record ReleaseHandler(
                     "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedTimeS - releasedAtS)
                             + " s");
         }
-        return segment;
+        return attemptRecord;
     }
 
     /** Returns the feed row of the reservation in {@code record}, as it is after that record. */
@@ -382,12 +383,15 @@ record ReleaseHandler(
                         Feed.parser());
     }
 
-    private ReleaseRecord createCreditRecord(LocalAttempt local, Segment segment) {
-        LedgerEntry credit =
-                Billing.createCredit(state.getHeader().getCreditCount() + 1, segment, environment.getDomainTimeMs());
+    private ReleaseRecord createCreditRecord(LocalAttempt local, AttemptRecord attemptRecord) {
+        LedgerEntry credit = Billing.createCredit(
+                state.getHeader().getCreditCount() + 1, attemptRecord, environment.getDomainTimeMs());
         log.getOpenEntry()
                 .runWhenDurable(() -> environment.logEvent(
                         "released", local.getReservationId(), "credit of " + credit.getAmountMicros() + " micros"));
-        return ReleaseRecord.newBuilder().setSegment(segment).setCredit(credit).build();
+        return ReleaseRecord.newBuilder()
+                .setAttemptRecord(attemptRecord)
+                .setCredit(credit)
+                .build();
     }
 }

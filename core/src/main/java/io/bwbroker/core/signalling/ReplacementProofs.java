@@ -4,8 +4,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ReplacedAllocation;
-import io.bwbroker.proto.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -22,67 +22,74 @@ public final class ReplacementProofs {
 
     private ReplacementProofs() {}
 
-    /** {@code replaced} is the origin's segment. The origin needs no proof, so its own is 0. */
+    /** {@code replaced} is the origin's attempt record. The origin needs no proof, so its own is 0. */
     public static AttemptContext.Builder addProofs(
-            AttemptContext.Builder context, Segment replaced, ByteString attempt) {
+            AttemptContext.Builder context, AttemptRecord replaced, ByteString attempt) {
         return context.setReplacedAttempt(replaced.getHold().getAttempt())
                 .addAllReplacementProofs(listProofs(replaced, attempt, REPLACEMENT_KEY_MASK));
     }
 
-    /** {@code replaced} is the origin's segment of a reservation that a sibling of {@code attempt} replaces. */
-    public static ReplacedAllocation createReplacedAllocation(Segment replaced, ByteString attempt) {
+    /** {@code replaced} is the origin's attempt record of a reservation that a sibling of {@code attempt} replaces. */
+    public static ReplacedAllocation createReplacedAllocation(AttemptRecord replaced, ByteString attempt) {
         return ReplacedAllocation.newBuilder()
                 .setAttempt(replaced.getHold().getAttempt())
                 .addAllProofs(listProofs(replaced, attempt, SHARED_LOAD_KEY_MASK))
                 .build();
     }
 
-    /** Returns the unreleased segment that {@code local} has proved to replace, or null. */
-    public static @Nullable Segment findReplacedSegment(
-            LocalAttempt local, Function<ByteString, @Nullable Segment> findSegment, OfferSigner signer) {
+    /** Returns the unreleased attempt record that {@code local} has proved to replace, or null. */
+    public static @Nullable AttemptRecord findReplacedAttemptRecord(
+            LocalAttempt local, Function<ByteString, @Nullable AttemptRecord> findAttemptRecord, OfferSigner signer) {
         AttemptContext context = local.context();
-        return findProvedSegment(
+        return findProvedAttemptRecord(
                 local,
                 context.getReplacedAttempt(),
                 context.getReplacementProofsList(),
                 REPLACEMENT_KEY_MASK,
-                findSegment,
+                findAttemptRecord,
                 signer);
     }
 
-    /** Returns the unreleased segment of {@code replaced} if {@code local} has proved that it may share its load, or null. */
-    static @Nullable Segment findSegmentReplacedBySibling(
+    /** Returns the unreleased attempt record of {@code replaced} if {@code local} has proved that it may share its load, or null. */
+    static @Nullable AttemptRecord findAttemptRecordReplacedBySibling(
             LocalAttempt local,
             ReplacedAllocation replaced,
-            Function<ByteString, @Nullable Segment> findSegment,
+            Function<ByteString, @Nullable AttemptRecord> findAttemptRecord,
             OfferSigner signer) {
-        return findProvedSegment(
-                local, replaced.getAttempt(), replaced.getProofsList(), SHARED_LOAD_KEY_MASK, findSegment, signer);
+        return findProvedAttemptRecord(
+                local,
+                replaced.getAttempt(),
+                replaced.getProofsList(),
+                SHARED_LOAD_KEY_MASK,
+                findAttemptRecord,
+                signer);
     }
 
-    private static @Nullable Segment findProvedSegment(
+    private static @Nullable AttemptRecord findProvedAttemptRecord(
             LocalAttempt local,
             ByteString oldKey,
             List<Long> proofs,
             long keyMask,
-            Function<ByteString, @Nullable Segment> findSegment,
+            Function<ByteString, @Nullable AttemptRecord> findAttemptRecord,
             OfferSigner signer) {
         LocalAttempt old = oldKey.isEmpty() ? null : LocalAttempt.parse(oldKey, local.getDomain());
-        Segment segment = old == null ? null : findSegment.apply(old.key());
-        if (old == null || segment == null || !segment.hasHold() || segment.hasReleasedAtS()) {
+        AttemptRecord attemptRecord = old == null ? null : findAttemptRecord.apply(old.key());
+        if (old == null || attemptRecord == null || !attemptRecord.hasHold() || attemptRecord.hasReleasedAtS()) {
             return null;
         }
         boolean proved = local.isOrigin()
                 || (old.index() < proofs.size()
                         && proofs.get(old.index())
                                 == computeProof(
-                                        signer.computeMac(segment.getHold(), segment.getDownstreamOffersList())
+                                        signer.computeMac(
+                                                        attemptRecord.getHold(),
+                                                        attemptRecord.getDownstreamOffersList())
                                                 ^ keyMask,
                                         local.key()));
-        return proved ? segment : null;
+        return proved ? attemptRecord : null;
     }
 
-    private static List<Long> listProofs(Segment replaced, ByteString attempt, long keyMask) {
+    private static List<Long> listProofs(AttemptRecord replaced, ByteString attempt, long keyMask) {
         List<Long> proofs = new ArrayList<>(List.of(0L));
         replaced.getDownstreamOffersList()
                 .forEach(offer -> proofs.add(computeProof(offer.getMac() ^ keyMask, attempt)));

@@ -8,7 +8,7 @@ public interface SignalFilter {
     /**
      * Returns true if the participant must ignore {@code signal}, which is valid.
      *
-     * @param active whether the participant has the attempt in memory; otherwise its segment is cached, if it needs one
+     * @param active whether the participant has the attempt in memory; otherwise its attempt record is cached, if it needs one
      */
     boolean interceptSignal(LocalAttempt local, AttemptSignal signal, boolean active);
 }

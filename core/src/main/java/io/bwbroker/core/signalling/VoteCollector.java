@@ -4,7 +4,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.state.LeaderLog;
-import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Signal;
 
 /**
@@ -19,13 +19,13 @@ record VoteCollector(ParticipationTable participations, LeaderLog log, HoldHandl
             holds.forwardHold(participation);
             return;
         }
-        Segment segment = log.findSegment(local);
-        if (segment != null && segment.hasHold()) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if (attemptRecord != null && attemptRecord.hasHold()) {
             // A COMMIT has arrived, so every hold of the attempt was committed.
             holds.sendHeld(
                     local,
-                    LoggedHold.fromMessage(segment.getHold()),
-                    OfferList.copyOf(segment.getDownstreamOffersList()));
+                    LoggedHold.fromMessage(attemptRecord.getHold()),
+                    OfferList.copyOf(attemptRecord.getDownstreamOffersList()));
         } else if (!refusals.answerIfResolved(local, Signal.Type.REFUSED) && !log.isBacklogFull()) {
             holds.dropAttempt(local);
             refusals.fenceAttempt(local);

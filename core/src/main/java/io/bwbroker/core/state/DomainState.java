@@ -36,7 +36,7 @@ public final class DomainState {
     private final StateHeader.Builder header = StateHeader.newBuilder();
     private final Ledger ledger;
     private final LoadTable loads;
-    private final RecentSegments recentSegments;
+    private final RecentAttemptRecords recentAttemptRecords;
     private final OpenReservations openReservations;
     private final RecordApplier applier;
     private ActiveConfig config;
@@ -49,13 +49,13 @@ public final class DomainState {
         this.ledger = new Ledger(store, Objects.requireNonNullElse(storedHeader, StateHeader.getDefaultInstance()));
         this.loads = new LoadTable(ledger);
         this.openReservations = new OpenReservations(store);
-        this.recentSegments = new RecentSegments(store);
+        this.recentAttemptRecords = new RecentAttemptRecords(store);
         this.applier = new RecordApplier(
                 this,
                 header,
                 loads,
-                new LedgerWriter(header, recentSegments, events),
-                recentSegments,
+                new LedgerWriter(header, recentAttemptRecords, events),
+                recentAttemptRecords,
                 openReservations,
                 events,
                 new RecoveryApplier(header, loads.links));
@@ -70,7 +70,7 @@ public final class DomainState {
             loads.links.setCapacities(storedConfig);
             loads.load(header.getHorizonS());
             loads.links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
-            recentSegments.load();
+            recentAttemptRecords.load();
             openReservations.load();
             events.load(store);
             configListener.accept(storedConfig);
@@ -97,8 +97,8 @@ public final class DomainState {
         return events;
     }
 
-    public RecentSegments getRecentSegments() {
-        return recentSegments;
+    public RecentAttemptRecords getRecentAttemptRecords() {
+        return recentAttemptRecords;
     }
 
     /** Returns null unless the domain is suspended, or has yet to recover from a neighbour. */

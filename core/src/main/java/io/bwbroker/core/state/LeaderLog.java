@@ -10,13 +10,13 @@ import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.codec.EncodedMessage;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.KeyValueStore;
-import io.bwbroker.core.model.store.SegmentKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayDeque;
@@ -43,7 +43,7 @@ public final class LeaderLog {
     private final KeyValueStore store;
     private final LongSupplier clockMs;
     private final Map<ByteString, MessageLite> pendingRows = new HashMap<>();
-    private final SegmentFinder segments;
+    private final AttemptRecordFinder attemptRecords;
     private final RowCache cache = new RowCache();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
@@ -51,7 +51,7 @@ public final class LeaderLog {
     private boolean atomic;
     private boolean rolledBack;
 
-    /** Found to have no segment since the last append. Its handler asks again at once. */
+    /** Found to have no attempt record since the last append. Its handler asks again at once. */
     private @Nullable LocalAttempt newAttempt;
 
     public LeaderLog(int term, DomainState state, KeyValueStore store, LongSupplier clockMs) {
@@ -59,7 +59,7 @@ public final class LeaderLog {
         this.clockMs = clockMs;
         this.state = state;
         this.store = store;
-        segments = new SegmentFinder(store, state.getLedger());
+        attemptRecords = new AttemptRecordFinder(store, state.getLedger());
         state.setPendingActions(() -> Stream.concat(proposedEntries.stream(), unproposedEntries.stream())
                 .flatMap(entry -> entry.getRollbackActions().stream()));
     }
@@ -92,7 +92,7 @@ public final class LeaderLog {
             if (entry != null) {
                 state.writeHeader(entry);
             }
-            entry = new PendingEntry(pendingRows, segments, clockMs.getAsLong());
+            entry = new PendingEntry(pendingRows, attemptRecords, clockMs.getAsLong());
             StateHeader header = state.getHeader();
             entry.onRollback(() -> state.resetHeader(header));
             unproposedEntries.add(entry);
@@ -128,31 +128,31 @@ public final class LeaderLog {
         }
     }
 
-    public @Nullable Segment findSegment(ByteString attempt) {
-        ByteString key = Table.SEGMENT.createKey(attempt);
+    public @Nullable AttemptRecord findAttemptRecord(ByteString attempt) {
+        ByteString key = Table.ATTEMPT_RECORD.createKey(attempt);
         DecodedAttempt unchanged = findUnchangedAttempt(key);
-        return unchanged == null ? find(key, Segment.parser()) : segments.findSegment(unchanged);
+        return unchanged == null ? find(key, AttemptRecord.parser()) : attemptRecords.findAttemptRecord(unchanged);
     }
 
-    public @Nullable Segment findSegment(LocalAttempt local) {
+    public @Nullable AttemptRecord findAttemptRecord(LocalAttempt local) {
         if (local == newAttempt) {
             return null;
         }
-        Segment row = find(local.getSegmentKey(), Segment.parser());
-        return row != null ? row : segments.findSegment(local);
+        AttemptRecord row = find(local.getAttemptRecordKey(), AttemptRecord.parser());
+        return row != null ? row : attemptRecords.findAttemptRecord(local);
     }
 
-    /** Returns whether {@link #findSegment} would answer without reading the disk. */
-    boolean isSegmentResident(LocalAttempt local) {
-        ByteString key = local.getSegmentKey();
+    /** Returns whether {@link #findAttemptRecord} would answer without reading the disk. */
+    boolean isAttemptRecordResident(LocalAttempt local) {
+        ByteString key = local.getAttemptRecordKey();
         if (!isRowResident(key)) {
             return false;
         }
-        if (find(key, Segment.parser()) != null) {
+        if (find(key, AttemptRecord.parser()) != null) {
             return true;
         }
-        boolean resident = segments.isResident(local);
-        newAttempt = resident && !segments.hasResult() ? local : null;
+        boolean resident = attemptRecords.isResident(local);
+        newAttempt = resident && !attemptRecords.hasResult() ? local : null;
         return resident;
     }
 
@@ -215,13 +215,13 @@ public final class LeaderLog {
         return (T) row;
     }
 
-    /** Returns whether {@link #find} or {@link #findSegment} would answer without reading the disk. */
+    /** Returns whether {@link #find} or {@link #findAttemptRecord} would answer without reading the disk. */
     boolean isResident(ByteString key) {
         if (!isRowResident(key)) {
             return false;
         }
         DecodedAttempt unchanged = findUnchangedAttempt(key);
-        return unchanged == null || segments.isResident(unchanged);
+        return unchanged == null || attemptRecords.isResident(unchanged);
     }
 
     private boolean isRowResident(ByteString key) {
@@ -233,7 +233,7 @@ public final class LeaderLog {
         Runnable ledgerRead = () -> {
             DecodedAttempt unchanged = findUnchangedAttempt(key);
             if (unchanged != null) {
-                segments.prefetch(unchanged, this::readWhenResident, onLoaded);
+                attemptRecords.prefetch(unchanged, this::readWhenResident, onLoaded);
             } else {
                 onLoaded.run();
             }
@@ -254,10 +254,10 @@ public final class LeaderLog {
         }
     }
 
-    /** Returns the attempt in {@code key}, if that is the key of a segment without a row, which the ledger may have. */
+    /** Returns the attempt in {@code key}, if that is the key of an attempt record without a row, which the ledger may have. */
     private @Nullable DecodedAttempt findUnchangedAttempt(ByteString key) {
-        return Table.SEGMENT.containsKey(key) && find(key, Segment.parser()) == null
-                ? DecodedAttempt.decodeUntrusted(new AttemptKey(SegmentKeys.getAttempt(key)), null)
+        return Table.ATTEMPT_RECORD.containsKey(key) && find(key, AttemptRecord.parser()) == null
+                ? DecodedAttempt.decodeUntrusted(new AttemptKey(AttemptRecordKeys.getAttempt(key)), null)
                 : null;
     }
 

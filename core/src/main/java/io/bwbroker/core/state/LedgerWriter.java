@@ -13,7 +13,7 @@ import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.StateHeader;
 
 /** Appends the permanent records of a domain, and counts them in {@code header}. */
-record LedgerWriter(StateHeader.Builder header, RecentSegments recentSegments, EventTable events) {
+record LedgerWriter(StateHeader.Builder header, RecentAttemptRecords recentAttemptRecords, EventTable events) {
     void appendHold(LoggedHold hold, Transaction transaction) {
         header.setDecisionCount(checkNextSeq("decision", hold.getSeq(), header.getDecisionCount()));
         transaction.addLedgerChange(new LedgerChange.Held(hold));
@@ -27,7 +27,7 @@ record LedgerWriter(StateHeader.Builder header, RecentSegments recentSegments, E
         transaction.addLedgerChange(new LedgerChange.Decided(decision.getSeq(), RecordCodec.encodeRecord(record)));
     }
 
-    /** Adds the charge, the allocation, its event and the segment. */
+    /** Adds the charge, the allocation, its event and the attempt record. */
     void appendCommit(LoggedHold logged, ByteString commitRecord, Transaction transaction) {
         header.setChargeCount(header.getChargeCount() + 1);
         transaction.addLedgerChange(new LedgerChange.Committed(
@@ -36,12 +36,12 @@ record LedgerWriter(StateHeader.Builder header, RecentSegments recentSegments, E
                 header.getChargeCount(),
                 events.advanceDomainFeed(header, transaction),
                 transaction.getTimeMs()));
-        recentSegments.addCommit(logged, commitRecord, transaction);
+        recentAttemptRecords.addCommit(logged, commitRecord, transaction);
     }
 
     void appendCredit(ReleaseRecord release, Transaction transaction) {
         LedgerEntry credit = release.getCredit();
-        recentSegments.addCredit(release.getSegment(), transaction);
+        recentAttemptRecords.addCredit(release.getAttemptRecord(), transaction);
         header.setCreditCount(checkNextSeq("credit", credit.getSeq(), header.getCreditCount()));
         transaction.insert(Table.CREDIT.createKey(credit.getSeq()), credit);
     }

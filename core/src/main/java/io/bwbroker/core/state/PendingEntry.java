@@ -23,7 +23,7 @@ public final class PendingEntry implements Transaction {
     private record Write(ByteString key, @Nullable MessageLite value, Kind kind, boolean visible) {}
 
     private final Map<ByteString, MessageLite> pendingRows;
-    private final SegmentFinder segments;
+    private final AttemptRecordFinder attemptRecords;
     private final long timeMs;
 
     /** Each a {@link Write} or a {@link LedgerChange}. */
@@ -39,8 +39,8 @@ public final class PendingEntry implements Transaction {
     private boolean durable;
 
     /** {@code pendingRows} makes the rows that handlers look up readable until they reach the store. */
-    PendingEntry(Map<ByteString, MessageLite> pendingRows, SegmentFinder segments, long timeMs) {
-        this.segments = segments;
+    PendingEntry(Map<ByteString, MessageLite> pendingRows, AttemptRecordFinder attemptRecords, long timeMs) {
+        this.attemptRecords = attemptRecords;
         this.pendingRows = pendingRows;
         this.timeMs = timeMs;
     }
@@ -69,7 +69,7 @@ public final class PendingEntry implements Transaction {
     public void addLedgerChange(LedgerChange change) {
         writes.add(change);
         if (change instanceof LedgerChange.Committed commit) {
-            segments.addPendingCommit(commit);
+            attemptRecords.addPendingCommit(commit);
         }
     }
 
@@ -156,7 +156,7 @@ public final class PendingEntry implements Transaction {
                 ledger.applyChange((LedgerChange) write);
             }
             if (write instanceof LedgerChange.Committed commit) {
-                segments.removePendingCommit(commit);
+                attemptRecords.removePendingCommit(commit);
             }
         }
         ledger.finishEntry();

@@ -10,6 +10,7 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.LoadTable.Transition;
 import io.bwbroker.proto.AdoptionRecord;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
@@ -19,7 +20,6 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 
 /** The effect of each kind of log record. It is the same on the leader and on followers, and reads nothing from the store. */
@@ -28,7 +28,7 @@ record RecordApplier(
         StateHeader.Builder header,
         LoadTable loads,
         LedgerWriter ledger,
-        RecentSegments recentSegments,
+        RecentAttemptRecords recentAttemptRecords,
         OpenReservations openReservations,
         EventTable events,
         RecoveryApplier recovery) {
@@ -66,7 +66,7 @@ record RecordApplier(
             case ABORT_HOLD -> loads.resolveHold(record.getAbortHold(), Transition.ABORT, transaction);
             case DECISION -> applyDecision(record.getDecision(), transaction);
             case RELEASE -> applyRelease(record.getRelease(), transaction);
-            case FREED_SEGMENT -> applyFreedSegment(record.getFreedSegment(), transaction);
+            case FREED_ATTEMPT_RECORD -> applyFreedAttemptRecord(record.getFreedAttemptRecord(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
@@ -180,30 +180,31 @@ record RecordApplier(
         }
         if (record.hasRefusal()) {
             transaction.putFinal(
-                    Table.SEGMENT.createKey(record.getAttempt()),
-                    Segment.newBuilder().setRefusal(record.getRefusal()).build());
+                    Table.ATTEMPT_RECORD.createKey(record.getAttempt()),
+                    AttemptRecord.newBuilder().setRefusal(record.getRefusal()).build());
         }
     }
 
     private void applyRelease(ReleaseRecord release, Transaction transaction) {
-        Hold hold = release.getSegment().getHold();
+        Hold hold = release.getAttemptRecord().getHold();
         loads.overlaps.onAllocationFreed(hold.getDecision().getSeq(), /* released= */ true, transaction);
-        if (!release.getSegment().getAllocationFreed()) {
+        if (!release.getAttemptRecord().getAllocationFreed()) {
             freeAllocation(hold, transaction);
         }
-        recentSegments.addRelease(release.getSegment(), transaction);
+        recentAttemptRecords.addRelease(release.getAttemptRecord(), transaction);
         if (release.hasCredit()) {
             ledger.appendCredit(release, transaction);
         } else {
             transaction.insert(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()), hold);
         }
-        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
     }
 
-    private void applyFreedSegment(Segment segment, Transaction transaction) {
-        loads.overlaps.onAllocationFreed(segment.getHold().getDecision().getSeq(), /* released= */ false, transaction);
-        freeAllocation(segment.getHold(), transaction);
-        transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
+    private void applyFreedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
+        loads.overlaps.onAllocationFreed(
+                attemptRecord.getHold().getDecision().getSeq(), /* released= */ false, transaction);
+        freeAllocation(attemptRecord.getHold(), transaction);
+        transaction.put(Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), attemptRecord);
     }
 
     private void freeAllocation(Hold hold, Transaction transaction) {
@@ -214,16 +215,16 @@ record RecordApplier(
                 hold.getDecision().getSeq(), hold.getAllocation().getEndS()));
     }
 
-    private void applyLateReceipts(Segment segment, Transaction transaction) {
-        recentSegments.addRelease(segment, transaction);
-        transaction.put(Table.SEGMENT.createKey(segment.getHold().getAttempt()), segment);
+    private void applyLateReceipts(AttemptRecord attemptRecord, Transaction transaction) {
+        recentAttemptRecords.addRelease(attemptRecord, transaction);
+        transaction.put(Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), attemptRecord);
     }
 
     private void applyCredit(ReleaseRecord release, Transaction transaction) {
-        Hold hold = release.getSegment().getHold();
+        Hold hold = release.getAttemptRecord().getHold();
         ledger.appendCredit(release, transaction);
         transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
-        transaction.put(Table.SEGMENT.createKey(hold.getAttempt()), release.getSegment());
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
     }
 
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {

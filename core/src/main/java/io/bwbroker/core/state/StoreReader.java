@@ -19,8 +19,8 @@ public record StoreReader(KeyValueStore store, LeaderLog log, Scheduler schedule
         return log.isResident(key);
     }
 
-    public boolean isSegmentResident(LocalAttempt local) {
-        return log.isSegmentResident(local);
+    public boolean isAttemptRecordResident(LocalAttempt local) {
+        return log.isAttemptRecordResident(local);
     }
 
     /** Runs {@code task} once {@code key} is cached. */

@@ -13,12 +13,12 @@ import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.node.reconcile.LocalDomain.LedgerSnapshot;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Outage;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.reconcile.BorderEntry;
 import io.bwbroker.proto.reconcile.Finding;
@@ -88,8 +88,8 @@ final class Findings {
         }
         rows.scan(Table.PENDING_CREDIT.getFirstKey(), Table.PENDING_CREDIT.getEndKey(), Hold.parser(), hold -> {
             if (hold.getDownstreamDomain().equals(border.getNeighbourId())) {
-                Segment segment = history.findSegment(hold.getAttempt());
-                long releasedAtS = Objects.requireNonNull(segment).getReleasedAtS();
+                AttemptRecord attemptRecord = history.findAttemptRecord(hold.getAttempt());
+                long releasedAtS = Objects.requireNonNull(attemptRecord).getReleasedAtS();
                 if (border.isInPeriod(releasedAtS) && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
                     addFinding(Finding.Type.PENDING_CREDIT, hold, nowS - releasedAtS);
                 }
@@ -114,11 +114,11 @@ final class Findings {
 
     /** A claim belongs to the border toward the domain that it blames. One that blames this domain has come from upstream. */
     private void examineDisruptions(BorderEntry credit, ByteString attempt, boolean localIsUpstream) {
-        Segment segment = Objects.requireNonNull(new History(snapshot.rows()).findSegment(attempt));
-        Allocation allocation = segment.getHold().getAllocation();
+        AttemptRecord attemptRecord = Objects.requireNonNull(new History(snapshot.rows()).findAttemptRecord(attempt));
+        Allocation allocation = attemptRecord.getHold().getAllocation();
         LocalAttempt local = LocalAttempt.parseStored(attempt, border.getLocalId());
         List<String> domainIds = local.attempt().getDomainsList();
-        segment.getDisruptionsList().stream()
+        attemptRecord.getDisruptionsList().stream()
                 .filter(claim -> Disruptions.overlaps(claim, allocation.getStartS(), allocation.getEndS())
                         && localIsUpstream == (domainIds.indexOf(claim.getDomain()) > local.index())
                         && !isOwnDeclaration(claim, credit.getReservationId()))
@@ -126,7 +126,7 @@ final class Findings {
                 .ifPresent(claim -> addFinding(createFinding(
                                 Finding.Type.CLAIMED_DISRUPTION,
                                 credit,
-                                Math.max(0, segment.getReleasedAtS() - claim.getStartS()))
+                                Math.max(0, attemptRecord.getReleasedAtS() - claim.getStartS()))
                         .setDisruption(claim.toBuilder().clearReason())));
     }
 

@@ -16,11 +16,11 @@ import io.bwbroker.node.http.listing.ReservationPage;
 import io.bwbroker.node.routes.ApiClient.Result;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -79,8 +79,8 @@ class ListingTest extends ThreadingFixture {
                     .build();
             store.put(StoreKeys.createAllocationKey(endS, index), allocation);
             store.put(
-                    Table.SEGMENT.createKey(hold.getAttempt()),
-                    Segment.newBuilder().setHold(hold).build());
+                    Table.ATTEMPT_RECORD.createKey(hold.getAttempt()),
+                    AttemptRecord.newBuilder().setHold(hold).build());
         }));
         assertThat(listValues(
                         domain.createClient(0, HTTP_2, OPERATOR_TOKEN)

@@ -2,7 +2,7 @@ package io.bwbroker.raft.storage;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.store.SegmentKeys;
+import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -164,21 +164,22 @@ final class Database implements AutoCloseable {
         return new LogPosition(position.getLong(), position.getInt());
     }
 
-    /** Seeks the last segment of each origin. */
+    /** Seeks the last attempt record of each origin. */
     HighWaterMarks readMarks() {
         return callNative(() -> {
             HighWaterMarks marks = new HighWaterMarks();
             try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
                     RocksIterator iterator = rocks.newIterator(readOptions)) {
-                for (iterator.seekForPrev(Table.SEGMENT.getEndKey().toByteArray());
+                for (iterator.seekForPrev(Table.ATTEMPT_RECORD.getEndKey().toByteArray());
                         iterator.isValid();
                         iterator.prev()) {
                     ByteString key = ByteString.copyFrom(iterator.key());
-                    if (ByteString.unsignedLexicographicalComparator().compare(key, Table.SEGMENT.getFirstKey()) < 0) {
+                    if (ByteString.unsignedLexicographicalComparator().compare(key, Table.ATTEMPT_RECORD.getFirstKey())
+                            < 0) {
                         break;
                     }
                     marks.raiseMark(key);
-                    iterator.seek(SegmentKeys.getOriginPrefix(key).toByteArray());
+                    iterator.seek(AttemptRecordKeys.getOriginPrefix(key).toByteArray());
                     iterator.status();
                 }
                 iterator.status();

@@ -22,27 +22,31 @@ final class StoreMigration {
 
     /** {@code position} is that of {@code database}. */
     static void migrateRows(Database database, LogPosition position) {
-        convertTable(database, position, Table.LEGACY_SEGMENT.getFirstKey().byteAt(0), StoreMigration::convertSegment);
+        convertTable(
+                database,
+                position,
+                Table.LEGACY_ATTEMPT_RECORD.getFirstKey().byteAt(0),
+                StoreMigration::convertAttemptRecord);
         if (convertTable(database, position, RUN_INDEX_PREFIX, row -> unpackRun(database, row))) {
             database.reclaimDeletedBlocks();
         }
     }
 
-    private static List<Row> convertSegment(Row row) {
+    private static List<Row> convertAttemptRecord(Row row) {
         ByteString attempt = ByteString.copyFrom(row.key(), 1, row.key().length - 1);
-        return List.of(new Row(Table.SEGMENT.createKey(attempt).toByteArray(), row.value()));
+        return List.of(new Row(Table.ATTEMPT_RECORD.createKey(attempt).toByteArray(), row.value()));
     }
 
-    /** A segment that changed after its run was written has a plain row already, which takes precedence. */
+    /** An attempt record that changed after its run was written has a plain row already, which takes precedence. */
     private static List<Row> unpackRun(Database database, Row indexRow) {
         byte[] run = database.lookUp(Arrays.copyOf(indexRow.value(), Long.BYTES), null)
                 .value();
         if (run == null) {
             throw new CorruptDataException("store has lost a run of rows: directory=" + database.getDirectory());
         }
-        byte segmentPrefix = Table.SEGMENT.getFirstKey().byteAt(0);
+        byte attemptRecordPrefix = Table.ATTEMPT_RECORD.getFirstKey().byteAt(0);
         return Row.decodeRows(ByteBuffer.wrap(run)).stream()
-                .filter(row -> row.key()[0] != segmentPrefix
+                .filter(row -> row.key()[0] != attemptRecordPrefix
                         || database.lookUp(row.key(), null).value() == null)
                 .toList();
     }

@@ -16,13 +16,13 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ class LedgerModelTest {
     private final List<Decision> decisions = new ArrayList<>();
     private final List<LedgerEntry> charges = new ArrayList<>();
     private final List<Event> events = new ArrayList<>();
-    private final Map<ByteString, Segment> segments = new LinkedHashMap<>();
+    private final Map<ByteString, AttemptRecord> attemptRecords = new LinkedHashMap<>();
     private long eventSeq;
 
     @TempDir
@@ -130,7 +130,8 @@ class LedgerModelTest {
                 .setTimeMs(9)
                 .setBillingTimeS(hold.getDecision().getSeq() / 1000)
                 .build());
-        segments.put(hold.getAttempt(), Segment.newBuilder().setHold(hold).build());
+        attemptRecords.put(
+                hold.getAttempt(), AttemptRecord.newBuilder().setHold(hold).build());
         recordEvent(Event.Type.ALLOCATED, hold);
     }
 
@@ -157,7 +158,7 @@ class LedgerModelTest {
             store.put(Table.CHARGE.createKey(charges.size()), charges.getLast());
             store.put(StoreKeys.createEventKey("", eventSeq), events.getLast());
             store.put(StoreKeys.createAllocationKey(hold.getAllocation().getEndS(), seq), hold.getAllocation());
-            store.put(Table.SEGMENT.createKey(hold.getAttempt()), segments.get(hold.getAttempt()));
+            store.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), attemptRecords.get(hold.getAttempt()));
         }
     }
 
@@ -192,10 +193,10 @@ class LedgerModelTest {
                     Event.Type.FREED,
                     5,
                     Event.newBuilder().setAllocation(hold.getAllocation()).build()));
-            segments.put(
+            attemptRecords.put(
                     hold.getAttempt(),
-                    Segment.newBuilder().setHold(hold).setReleasedAtS(1).build());
-            store.put(Table.SEGMENT.createKey(hold.getAttempt()), segments.get(hold.getAttempt()));
+                    AttemptRecord.newBuilder().setHold(hold).setReleasedAtS(1).build());
+            store.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), attemptRecords.get(hold.getAttempt()));
         }
     }
 
@@ -203,17 +204,18 @@ class LedgerModelTest {
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             History history = new History(snapshot);
             assertThat(history.listHolds()).isEqualTo(holds);
-            assertThat(history.findSegment(ByteString.copyFromUtf8("malformed")))
+            assertThat(history.findAttemptRecord(ByteString.copyFromUtf8("malformed")))
                     .isNull();
             checkSequences(history, 0);
             checkSequences(history, random.nextInt(charges.size()));
             checkLiveHolds(history, 0);
             checkLiveHolds(history, decisions.size() / 2);
-            assertSameElements(listPages(cursor -> history.listSegments(cursor, _ -> true, 77)), segments.values());
-            segments.forEach((attempt, expected) ->
-                    assertThat(history.findSegment(attempt)).isEqualTo(expected));
-            holds.forEach(
-                    hold -> assertThat(history.findSegment(hold.getAttempt())).isNull());
+            assertSameElements(
+                    listPages(cursor -> history.listAttemptRecords(cursor, _ -> true, 77)), attemptRecords.values());
+            attemptRecords.forEach((attempt, expected) ->
+                    assertThat(history.findAttemptRecord(attempt)).isEqualTo(expected));
+            holds.forEach(hold ->
+                    assertThat(history.findAttemptRecord(hold.getAttempt())).isNull());
         }
     }
 
@@ -250,14 +252,15 @@ class LedgerModelTest {
     }
 
     private void checkLookups(Ledger ledger, RocksStore store) {
-        List<ByteString> attempts = new ArrayList<>(segments.keySet());
-        attempts.removeIf(attempt -> store.get(Table.SEGMENT.createKey(attempt), Segment.parser()) != null);
+        List<ByteString> attempts = new ArrayList<>(attemptRecords.keySet());
+        attempts.removeIf(
+                attempt -> store.get(Table.ATTEMPT_RECORD.createKey(attempt), AttemptRecord.parser()) != null);
         attempts.addAll(Lists.transform(holds, Hold::getAttempt));
 
-        List<Segment> actual = new ArrayList<>();
-        attempts.forEach(attempt -> ledger.findSegment(
+        List<AttemptRecord> actual = new ArrayList<>();
+        attempts.forEach(attempt -> ledger.findAttemptRecord(
                 DecodedAttempt.decodeTrusted(new AttemptKey(attempt), 0), (_, read) -> read.run(), actual::add));
-        assertThat(actual).isEqualTo(Lists.transform(attempts, segments::get));
+        assertThat(actual).isEqualTo(Lists.transform(attempts, attemptRecords::get));
     }
 
     private static <T> void assertSameElements(Collection<T> actual, Collection<T> expected) {

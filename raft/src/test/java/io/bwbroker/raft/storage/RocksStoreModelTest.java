@@ -70,12 +70,12 @@ class RocksStoreModelTest {
         }
     }
 
-    /** The keys ascend with {@code index}, through the blocks, a plain table and the segments of three origins. */
+    /** The keys ascend with {@code index}, through the blocks, a plain table and the attempt records of three origins. */
     private static ByteString createKey(int index) {
         if (index < 2 * KEY_COUNT / 5) {
             return (index < KEY_COUNT / 5 ? Table.BLOCK : Table.HOLD).createKey(index);
         }
-        return Table.SEGMENT.createKey(Attempt.newBuilder()
+        return Table.ATTEMPT_RECORD.createKey(Attempt.newBuilder()
                 .setSequence(index)
                 .addDomains("d" + Math.min(index / (KEY_COUNT / 5), 4))
                 .build()

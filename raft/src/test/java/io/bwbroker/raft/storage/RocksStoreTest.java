@@ -74,7 +74,7 @@ class RocksStoreTest {
 
     @Test
     void rowsOfSeveralTablesShareABatch() {
-        List<Table> tables = List.of(Table.CHARGE, Table.BLOCK, Table.SEGMENT);
+        List<Table> tables = List.of(Table.CHARGE, Table.BLOCK, Table.ATTEMPT_RECORD);
         try (RocksStore store = openStore()) {
             tables.forEach(table -> store.insert(table.createKey(1), StringValue.of(table.name())));
             store.markApplied(new LogPosition(1, 1));

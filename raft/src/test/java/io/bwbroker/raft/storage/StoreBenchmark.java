@@ -8,8 +8,8 @@ import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -95,8 +95,9 @@ public final class StoreBenchmark {
             byte[] entry = log.createEntry(REQUESTS_PER_ENTRY, attempts);
             lookupNanos -= THREADS.getCurrentThreadCpuTime();
             for (DecodedAttempt attempt : attempts) {
-                store.isResident(Table.SEGMENT.createKey(attempt.key()));
-                Preconditions.checkState(store.get(Table.SEGMENT.createKey(attempt.key()), Segment.parser()) == null);
+                store.isResident(Table.ATTEMPT_RECORD.createKey(attempt.key()));
+                Preconditions.checkState(
+                        store.get(Table.ATTEMPT_RECORD.createKey(attempt.key()), AttemptRecord.parser()) == null);
             }
             long startNanos = THREADS.getCurrentThreadCpuTime();
             allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();

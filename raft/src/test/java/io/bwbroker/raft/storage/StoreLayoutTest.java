@@ -60,14 +60,14 @@ class StoreLayoutTest {
     }
 
     private static ByteString createKey(String origin, long sequence) {
-        return Table.SEGMENT.createKey(createAttempt(origin, sequence));
+        return Table.ATTEMPT_RECORD.createKey(createAttempt(origin, sequence));
     }
 
     private static StringValue createValue(long sequence) {
         return StringValue.of("segment-" + sequence);
     }
 
-    private void appendSegments(String origin, IntStream sequences) {
+    private void appendAttemptRecords(String origin, IntStream sequences) {
         try (RocksStore store = openStore()) {
             sequences.forEach(sequence -> store.putFinal(createKey(origin, sequence), createValue(sequence)));
             store.markApplied(POSITION);
@@ -80,10 +80,10 @@ class StoreLayoutTest {
         return values;
     }
 
-    private static void assertHasAllSegments(RocksStore store) {
+    private static void assertHasAllAttemptRecords(RocksStore store) {
         assertThat(store.getAppliedPosition()).isEqualTo(POSITION);
-        assertThat(listValues(store, Table.LEGACY_SEGMENT)).isEmpty();
-        assertThat(listValues(store, Table.SEGMENT))
+        assertThat(listValues(store, Table.LEGACY_ATTEMPT_RECORD)).isEmpty();
+        assertThat(listValues(store, Table.ATTEMPT_RECORD))
                 .isEqualTo(IntStream.range(0, ROW_COUNT)
                         .mapToObj(StoreLayoutTest::createValue)
                         .toList());
@@ -95,8 +95,8 @@ class StoreLayoutTest {
 
     @Test
     void everyNewAttemptIsResidentAfterARestart() {
-        appendSegments("north", IntStream.range(0, ROW_COUNT));
-        appendSegments("south", IntStream.range(0, 2 * ROW_COUNT));
+        appendAttemptRecords("north", IntStream.range(0, ROW_COUNT));
+        appendAttemptRecords("south", IntStream.range(0, 2 * ROW_COUNT));
         try (RocksStore store = openStore()) {
             for (int sequence = ROW_COUNT; sequence < 2 * ROW_COUNT; sequence++) {
                 assertThat(store.isResident(createKey("north", sequence))).isTrue();
@@ -108,8 +108,8 @@ class StoreLayoutTest {
 
     @Test
     void attemptFarAheadOfItsOriginHidesNoOtherAttempt() {
-        appendSegments("north", IntStream.of(0, Integer.MAX_VALUE));
-        appendSegments("north", IntStream.range(1, ROW_COUNT));
+        appendAttemptRecords("north", IntStream.of(0, Integer.MAX_VALUE));
+        appendAttemptRecords("north", IntStream.range(1, ROW_COUNT));
         try (RocksStore store = openStore()) {
             assertThat(store.get(createKey("north", ROW_COUNT), StringValue.parser()))
                     .isNull();
@@ -117,7 +117,7 @@ class StoreLayoutTest {
             store.markApplied(POSITION);
         }
         try (RocksStore store = openStore()) {
-            assertHasAllSegments(store);
+            assertHasAllAttemptRecords(store);
         }
     }
 
@@ -137,7 +137,7 @@ class StoreLayoutTest {
                 assertThat(store.get(createKey("d" + index, 3), StringValue.parser()))
                         .isEqualTo(createValue(2L * index + 1));
             }
-            assertThat(listValues(store, Table.SEGMENT)).hasSize(4 * originCount);
+            assertThat(listValues(store, Table.ATTEMPT_RECORD)).hasSize(4 * originCount);
         }
     }
 
@@ -193,8 +193,8 @@ class StoreLayoutTest {
     }
 
     @Test
-    void runsOfVersion2AreUnpackedAndAChangedSegmentTakesPrecedence() {
-        appendSegments("north", IntStream.of(7));
+    void runsOfVersion2AreUnpackedAndAChangedAttemptRecordTakesPrecedence() {
+        appendAttemptRecords("north", IntStream.of(7));
         try (Database database = openDatabase()) {
             for (int number = 0; number < ROW_COUNT / 50; number++) {
                 List<Row> run = IntStream.range(50 * number, 50 * (number + 1))
@@ -218,7 +218,7 @@ class StoreLayoutTest {
         for (int start = 0; start < 2; start++) {
             try (RocksStore store = openStore();
                     StoreSnapshot snapshot = store.openSnapshot()) {
-                assertHasAllSegments(store);
+                assertHasAllAttemptRecords(store);
                 assertThat(ChunkCodec.decodeRows(snapshot.readChunk(ByteString.EMPTY, Integer.MAX_VALUE)
                                 .data()))
                         .hasSize(ROW_COUNT);
@@ -229,7 +229,7 @@ class StoreLayoutTest {
     private static List<Row> createLegacyRows() {
         return IntStream.range(0, ROW_COUNT)
                 .mapToObj(sequence -> new Row(
-                        Table.LEGACY_SEGMENT
+                        Table.LEGACY_ATTEMPT_RECORD
                                 .createKey(createAttempt("north", sequence))
                                 .toByteArray(),
                         createValue(sequence).toByteArray()))
@@ -237,7 +237,7 @@ class StoreLayoutTest {
                 .toList();
     }
 
-    /** {@code copiedRowCount} segments have both keys, as after a crash during the migration. */
+    /** {@code copiedRowCount} attempt records have both keys, as after a crash during the migration. */
     @ParameterizedTest
     @ValueSource(ints = {0, ROW_COUNT / 2})
     void directoryOfVersion1IsMigrated(int copiedRowCount) throws RocksDBException {
@@ -264,7 +264,7 @@ class StoreLayoutTest {
         }
         for (int start = 0; start < 2; start++) {
             try (RocksStore store = openStore()) {
-                assertHasAllSegments(store);
+                assertHasAllAttemptRecords(store);
             }
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
@@ -288,7 +288,7 @@ class StoreLayoutTest {
             ReplicaStore.Import replacement = store.beginImport();
             stateThread.awaitResult(replacement.addChunk(encodeChunk(1, createLegacyRows())));
             stateThread.awaitResult(replacement.install(POSITION));
-            assertHasAllSegments(store);
+            assertHasAllAttemptRecords(store);
         }
     }
 

@@ -4,10 +4,11 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
-import io.bwbroker.core.model.store.SegmentKeys;
+import io.bwbroker.core.model.store.AttemptRecordKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DomainConfig;
@@ -22,7 +23,6 @@ import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Envelope;
@@ -45,7 +45,7 @@ public final class DomainModel {
     private final String id;
     private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
     private final Map<ByteString, Allocation> allocations = new LinkedHashMap<>();
-    private final Map<ByteString, Segment> segments = new HashMap<>();
+    private final Map<ByteString, AttemptRecord> attemptRecords = new HashMap<>();
     private final Map<String, Reservation> reservations = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> charges = new LinkedHashMap<>();
     private final Map<String, List<LedgerEntry>> credits = new LinkedHashMap<>();
@@ -80,7 +80,7 @@ public final class DomainModel {
                 allocations.put(key, allocation);
                 checkCapacity(allocation.getLinksList());
             }
-            case Segment segment -> putSegment(SegmentKeys.getAttempt(key), segment);
+            case AttemptRecord attemptRecord -> putAttemptRecord(AttemptRecordKeys.getAttempt(key), attemptRecord);
             case Reservation reservation
             when key.startsWith(Table.RESERVATION.getFirstKey()) -> putReservation(reservation);
             case LedgerEntry entry ->
@@ -136,7 +136,7 @@ public final class DomainModel {
 
     private void addHold(ByteString key, Hold hold) {
         verify(
-                findHold(hold.getAttempt()) == null && !segments.containsKey(hold.getAttempt()),
+                findHold(hold.getAttempt()) == null && !attemptRecords.containsKey(hold.getAttempt()),
                 "%s holds again for attempt=%s",
                 id,
                 hold.getDecision().getAttempt());
@@ -168,7 +168,7 @@ public final class DomainModel {
                         .longValueExact();
         long toleranceMicros = 0;
         if (hold.getContext().getKeepsPrice() && hold.hasReplacement()) {
-            Hold old = findSegment(hold.getContext().getReplacedAttempt()).getHold();
+            Hold old = findAttemptRecord(hold.getContext().getReplacedAttempt()).getHold();
             Allocation sold = old.getAllocation();
             double oldRate =
                     (double) old.getOffer().getUsageMicros() / sold.getMbps() / (sold.getEndS() - sold.getStartS());
@@ -201,34 +201,35 @@ public final class DomainModel {
         }
     }
 
-    private static boolean addsOnlyReceipts(Segment previous, Segment segment) {
+    private static boolean addsOnlyReceipts(AttemptRecord previous, AttemptRecord attemptRecord) {
         int previousCount = previous.getReleaseReceiptsCount();
         return previous.hasReleasedAtS()
-                && segment.getReleaseReceiptsCount() >= previousCount
-                && segment.equals(previous.toBuilder()
+                && attemptRecord.getReleaseReceiptsCount() >= previousCount
+                && attemptRecord.equals(previous.toBuilder()
                         .clearAwaitsUpstreamRelease()
-                        .addAllReleaseReceipts(segment.getReleaseReceiptsList()
-                                .subList(previousCount, segment.getReleaseReceiptsCount()))
+                        .addAllReleaseReceipts(attemptRecord
+                                .getReleaseReceiptsList()
+                                .subList(previousCount, attemptRecord.getReleaseReceiptsCount()))
                         .build());
     }
 
-    private void putSegment(ByteString attemptKey, Segment segment) {
-        Segment previous = segments.put(attemptKey, segment);
+    private void putAttemptRecord(ByteString attemptKey, AttemptRecord attemptRecord) {
+        AttemptRecord previous = attemptRecords.put(attemptKey, attemptRecord);
         Attempt attempt = Envelope.parseAttempt(attemptKey);
         verify(
                 previous == null
                         || (previous.hasHold()
                                 && !previous.hasReleasedAtS()
-                                && (segment.hasReleasedAtS()
-                                        || (segment.getAllocationFreed() && !previous.getAllocationFreed())))
-                        || (previous.getCreditPending() && previous.getReleasedAtS() == segment.getReleasedAtS())
-                        || addsOnlyReceipts(previous, segment),
+                                && (attemptRecord.hasReleasedAtS()
+                                        || (attemptRecord.getAllocationFreed() && !previous.getAllocationFreed())))
+                        || (previous.getCreditPending() && previous.getReleasedAtS() == attemptRecord.getReleasedAtS())
+                        || addsOnlyReceipts(previous, attemptRecord),
                 "%s replaces the tombstone %s with %s",
                 id,
                 previous,
-                segment);
-        if (segment.hasRefusal()) {
-            Refusal refusal = segment.getRefusal();
+                attemptRecord);
+        if (attemptRecord.hasRefusal()) {
+            Refusal refusal = attemptRecord.getRefusal();
             refusals.add(List.of(Envelope.getReservationId(attempt), refusal));
             verify(
                     refusal.getReason() != Refusal.Reason.CAPACITY
@@ -408,12 +409,12 @@ public final class DomainModel {
     }
 
     private Allocation findReplaced(ByteString attemptKey) {
-        Segment segment = segments.get(attemptKey);
-        return segment == null
-                        || !segment.hasHold()
-                        || !allocations.containsValue(segment.getHold().getAllocation())
+        AttemptRecord attemptRecord = attemptRecords.get(attemptKey);
+        return attemptRecord == null
+                        || !attemptRecord.hasHold()
+                        || !allocations.containsValue(attemptRecord.getHold().getAllocation())
                 ? null
-                : segment.getHold().getAllocation();
+                : attemptRecord.getHold().getAllocation();
     }
 
     /** Returns the least capacity that committed reservations leave on a link of this domain in the interval. */
@@ -468,8 +469,8 @@ public final class DomainModel {
                 .orElse(null);
     }
 
-    public Segment findSegment(ByteString attemptKey) {
-        return segments.get(attemptKey);
+    public AttemptRecord findAttemptRecord(ByteString attemptKey) {
+        return attemptRecords.get(attemptKey);
     }
 
     public Reservation findReservation(String reservationId) {
@@ -477,7 +478,8 @@ public final class DomainModel {
     }
 
     public boolean hasCommitted(ByteString attemptKey) {
-        return segments.containsKey(attemptKey) && segments.get(attemptKey).hasHold();
+        return attemptRecords.containsKey(attemptKey)
+                && attemptRecords.get(attemptKey).hasHold();
     }
 
     boolean hasCommitted(DomainConfig expectedConfig) {

@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.DomainView.LinkLoad;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Envelope;
@@ -70,8 +70,8 @@ public final class FederationModel implements Observer {
             }
         }
         for (Write write : writes) {
-            if (write.value() instanceof Segment segment && segment.hasHold()) {
-                checkCommit(domain, segment);
+            if (write.value() instanceof AttemptRecord attemptRecord && attemptRecord.hasHold()) {
+                checkCommit(domain, attemptRecord);
             } else if (write.value() instanceof Reservation reservation && isHonest(reservation)) {
                 checkAgreesWithDecidedAttempt(source.getId(), reservation);
                 LedgerChecker.checkOutcome(this, source.getId(), reservation);
@@ -79,8 +79,8 @@ public final class FederationModel implements Observer {
         }
     }
 
-    private void checkCommit(DomainModel domain, Segment segment) {
-        ByteString key = segment.getHold().getAttempt();
+    private void checkCommit(DomainModel domain, AttemptRecord attemptRecord) {
+        ByteString key = attemptRecord.getHold().getAttempt();
         Attempt attempt = Envelope.parseAttempt(key);
         if (!isHonest(attempt)) {
             return;
@@ -132,16 +132,16 @@ public final class FederationModel implements Observer {
         Attempt attempt = Envelope.parseAttempt(key);
         DomainModel sender = domains.get(envelope.from());
         DomainModel origin = domains.get(attempt.getDomains(0));
-        Segment segment = sender.findSegment(key);
+        AttemptRecord attemptRecord = sender.findAttemptRecord(key);
         boolean justified = switch (signal.getType()) {
             // A deposed leader may vote from a hold that its successor has dropped since.
             case HELD, REFUSED ->
-                sender.hasEverHeld(key) || (signal.getType() == Signal.Type.REFUSED && segment != null);
+                sender.hasEverHeld(key) || (signal.getType() == Signal.Type.REFUSED && attemptRecord != null);
             case COMMITTED -> sender.hasCommitted(key);
             case RELEASED ->
-                segment != null
-                        && (segment.hasHold()
-                                ? segment.hasReleasedAtS() && !segment.getCreditPending()
+                attemptRecord != null
+                        && (attemptRecord.hasHold()
+                                ? attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()
                                 : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains));
             case ABORT ->
                 !isHonest(attempt)

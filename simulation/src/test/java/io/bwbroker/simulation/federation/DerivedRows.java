@@ -7,8 +7,8 @@ import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Decision;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,22 +33,25 @@ record DerivedRows(History history) {
     }
 
     private List<Write> listCommitWrites(LedgerChange.Committed commit) {
-        // A later record of the same entry may have changed the rest of the segment.
-        Segment segment = Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord());
+        // A later record of the same entry may have changed the rest of the attempt record.
+        AttemptRecord attemptRecord =
+                Projections.decodeAttemptRecord(commit.hold().getRecord(), commit.commitRecord());
         verify(
-                history.findSegment(commit.hold().getAttemptKey()).getHold().equals(segment.getHold()),
+                history.findAttemptRecord(commit.hold().getAttemptKey())
+                        .getHold()
+                        .equals(attemptRecord.getHold()),
                 "the ledger has lost %s",
-                segment);
+                attemptRecord);
         List<Write> writes = new ArrayList<>();
         writes.add(new Write(Table.HOLD.createKey(commit.hold().getSeq()), null));
         writes.add(new Write(
                 StoreKeys.createAllocationKey(
                         commit.hold().getLoad().endS(), commit.hold().getSeq()),
-                segment.getHold().getAllocation()));
+                attemptRecord.getHold().getAllocation()));
         history.scanCharges(
                 commit.chargeSeq() - 1,
                 charge -> !writes.add(new Write(Table.CHARGE.createKey(charge.getSeq()), charge)));
-        writes.add(new Write(Table.SEGMENT.createKey(commit.hold().getAttemptKey()), segment));
+        writes.add(new Write(Table.ATTEMPT_RECORD.createKey(commit.hold().getAttemptKey()), attemptRecord));
         if (commit.eventSeq() != 0) {
             writes.add(readEvent("", commit.eventSeq()));
         }

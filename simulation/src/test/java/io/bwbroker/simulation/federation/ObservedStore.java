@@ -12,7 +12,7 @@ import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +34,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
     private final Set<ByteString> prefetchedKeys = new HashSet<>();
     private List<Write> entryWrites;
 
-    /** The last value of each of the keys of the ledger and the recent segments, because a replica may write a checkpoint in the middle of an entry too. */
+    /** The last value of each of the keys of the ledger and the recent attempt records, because a replica may write a checkpoint in the middle of an entry too. */
     private final Map<ByteString, Write> ledgerWrites = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
     private final List<Supplier<List<Write>>> entryEffects = new ArrayList<>();
@@ -73,11 +73,12 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
 
     @Override
     public void onLedgerChange(LedgerChange change) {
-        // The ledger has just written the segment as a row if its origin has repeated a sequence number.
+        // The ledger has just written the attempt record as a row if its origin has repeated a sequence number.
         if (change instanceof LedgerChange.Committed commit
                 && !entryWrites.isEmpty()
-                && entryWrites.getLast().value() instanceof Segment segment
-                && segment.equals(Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord()))) {
+                && entryWrites.getLast().value() instanceof AttemptRecord attemptRecord
+                && attemptRecord.equals(
+                        Projections.decodeAttemptRecord(commit.hold().getRecord(), commit.commitRecord()))) {
             entryEffects.removeLast();
         }
         entryEffects.add(() -> new DerivedRows(new History(delegate)).listWrites(change));
@@ -138,7 +139,7 @@ final class ObservedStore implements KeyValueStore, LedgerChange.Observer {
         Write write = new Write(key, EncodedMessage.decode(value));
         if (key.byteAt(0) < Table.FREED_ALLOCATION.getEndKey().byteAt(0)
                 || Table.EVENT_CURSOR.containsKey(key)
-                || Table.RECENT_SEGMENT.containsKey(key)) {
+                || Table.RECENT_ATTEMPT_RECORD.containsKey(key)) {
             ledgerWrites.put(key, write);
         } else {
             entryWrites.add(write);

@@ -72,7 +72,7 @@ class DishonestNeighbourTest {
         Signal hold = scenario.listSent("d0", "d1", HOLD).getFirst();
         sendForgedSignal(hold.toBuilder().setType(RECOVER).build());
         scenario.deliver("d2", "d1", hold.toBuilder().setType(RECOVER).build());
-        assertThat(scenario.getModel("d1").findSegment(hold.getAttempt())).isNull();
+        assertThat(scenario.getModel("d1").findAttemptRecord(hold.getAttempt())).isNull();
         scenario.finishAndExpect("r", Phase.CONFIRMED);
     }
 
@@ -232,7 +232,7 @@ class DishonestNeighbourTest {
                 .getFirst()
                 .toMessage());
 
-        assertThat(scenario.getModel("d1").findSegment(held.getAttempt()).getDownstreamOffersList())
+        assertThat(scenario.getModel("d1").findAttemptRecord(held.getAttempt()).getDownstreamOffersList())
                 .containsExactly(Offer.getDefaultInstance());
     }
 

@@ -168,7 +168,7 @@ class DisruptionTest {
 
         for (String domainId : spec.listDomainIds()) {
             Offer offer = scenario.getModel(domainId)
-                    .findSegment(get("old").getAttempt())
+                    .findAttemptRecord(get("old").getAttempt())
                     .getHold()
                     .getOffer();
             assertThat(scenario.getModel(domainId)

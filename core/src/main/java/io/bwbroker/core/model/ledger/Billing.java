@@ -3,13 +3,13 @@ package io.bwbroker.core.model.ledger;
 import com.google.common.collect.Lists;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Replacement;
-import io.bwbroker.proto.Segment;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,18 +68,19 @@ public final class Billing {
                 .setCreditMicros(feeMicros + carriedMicros);
     }
 
-    /** Returns {@code segment} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
-    public static Segment addDisruptionCredits(Segment segment, List<Offer> offers, long releasedAtS) {
-        Allocation allocation = segment.getHold().getAllocation();
-        return isDisrupted(segment)
-                ? segment.toBuilder()
+    /** Returns {@code attemptRecord} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
+    public static AttemptRecord addDisruptionCredits(
+            AttemptRecord attemptRecord, List<Offer> offers, long releasedAtS) {
+        Allocation allocation = attemptRecord.getHold().getAllocation();
+        return isDisrupted(attemptRecord)
+                ? attemptRecord.toBuilder()
                         .clearExtraCreditsMicros()
                         .addAllExtraCreditsMicros(Lists.transform(
                                 offers,
                                 offer -> computeDisruptionCreditMicros(
-                                        offer, allocation, segment.getDisruptionsList(), releasedAtS)))
+                                        offer, allocation, attemptRecord.getDisruptionsList(), releasedAtS)))
                         .build()
-                : segment;
+                : attemptRecord;
     }
 
     /**
@@ -105,9 +106,10 @@ public final class Billing {
                         .multiply(BigInteger.valueOf(100)));
     }
 
-    private static boolean isDisrupted(Segment segment) {
-        Allocation allocation = segment.getHold().getAllocation();
-        return Disruptions.affectInterval(segment.getDisruptionsList(), allocation.getStartS(), allocation.getEndS());
+    private static boolean isDisrupted(AttemptRecord attemptRecord) {
+        Allocation allocation = attemptRecord.getHold().getAllocation();
+        return Disruptions.affectInterval(
+                attemptRecord.getDisruptionsList(), allocation.getStartS(), allocation.getEndS());
     }
 
     private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {
@@ -121,34 +123,37 @@ public final class Billing {
                         .orElse(0);
     }
 
-    /** Returns when each domain has released, from this one on. {@code segment} has its release time set. */
-    public static List<Long> listReleaseTimesS(Segment segment) {
-        List<Long> timesS = new ArrayList<>(List.of(segment.getReleasedAtS()));
+    /** Returns when each domain has released, from this one on. {@code attemptRecord} has its release time set. */
+    public static List<Long> listReleaseTimesS(AttemptRecord attemptRecord) {
+        List<Long> timesS = new ArrayList<>(List.of(attemptRecord.getReleasedAtS()));
         timesS.addAll(
-                segment.getDownstreamReleasedAtSCount() > 0
-                        ? segment.getDownstreamReleasedAtSList()
-                        : Collections.nCopies(segment.getDownstreamOffersCount(), segment.getReleasedAtS()));
+                attemptRecord.getDownstreamReleasedAtSCount() > 0
+                        ? attemptRecord.getDownstreamReleasedAtSList()
+                        : Collections.nCopies(
+                                attemptRecord.getDownstreamOffersCount(), attemptRecord.getReleasedAtS()));
         return timesS;
     }
 
     /** Appends the extra credits of the downstream domains to this domain's own. */
-    public static Segment.Builder addDownstreamCredits(Segment segment, List<Long> extraCreditsMicros) {
-        Segment.Builder result = segment.toBuilder();
-        if (segment.getExtraCreditsMicrosCount() == 0 && !extraCreditsMicros.isEmpty()) {
+    public static AttemptRecord.Builder addDownstreamCredits(
+            AttemptRecord attemptRecord, List<Long> extraCreditsMicros) {
+        AttemptRecord.Builder result = attemptRecord.toBuilder();
+        if (attemptRecord.getExtraCreditsMicrosCount() == 0 && !extraCreditsMicros.isEmpty()) {
             result.addExtraCreditsMicros(0);
         }
         return result.addAllExtraCreditsMicros(extraCreditsMicros);
     }
 
     /** Returns each domain's refund, in the order of {@link #listReleaseTimesS}. */
-    public static long[] computeRefundsMicros(Segment segment) {
-        Hold hold = segment.getHold();
-        List<Long> timesS = listReleaseTimesS(segment);
+    public static long[] computeRefundsMicros(AttemptRecord attemptRecord) {
+        Hold hold = attemptRecord.getHold();
+        List<Long> timesS = listReleaseTimesS(attemptRecord);
         return IntStream.range(0, timesS.size())
                 .mapToLong(index -> {
-                    Offer offer = index == 0 ? hold.getOffer() : segment.getDownstreamOffers(index - 1);
-                    long extraMicros =
-                            index < segment.getExtraCreditsMicrosCount() ? segment.getExtraCreditsMicros(index) : 0;
+                    Offer offer = index == 0 ? hold.getOffer() : attemptRecord.getDownstreamOffers(index - 1);
+                    long extraMicros = index < attemptRecord.getExtraCreditsMicrosCount()
+                            ? attemptRecord.getExtraCreditsMicros(index)
+                            : 0;
                     return Math.min(
                             offer.getPriceMicros(),
                             computeRefundMicros(offer, hold.getAllocation(), timesS.get(index)) + extraMicros);
@@ -156,18 +161,18 @@ public final class Billing {
                 .toArray();
     }
 
-    /** {@code segment} has its release time set. */
-    public static LedgerEntry createCredit(long seq, Segment segment, long timeMs) {
-        long[] refundsMicros = computeRefundsMicros(segment);
-        LedgerEntry.Builder credit = createEntry(seq, segment.getHold(), timeMs)
+    /** {@code attemptRecord} has its release time set. */
+    public static LedgerEntry createCredit(long seq, AttemptRecord attemptRecord, long timeMs) {
+        long[] refundsMicros = computeRefundsMicros(attemptRecord);
+        LedgerEntry.Builder credit = createEntry(seq, attemptRecord.getHold(), timeMs)
                 .setAmountMicros(refundsMicros[0])
                 .setDownstreamMicros(Arrays.stream(refundsMicros).skip(1).sum())
-                .setBillingTimeS(segment.getReleasedAtS());
-        if (segment.getDownstreamReleasedAtSCount() > 0) {
-            credit.setDownstreamBillingTimeS(segment.getDownstreamReleasedAtS(0));
+                .setBillingTimeS(attemptRecord.getReleasedAtS());
+        if (attemptRecord.getDownstreamReleasedAtSCount() > 0) {
+            credit.setDownstreamBillingTimeS(attemptRecord.getDownstreamReleasedAtS(0));
         }
-        if (isDisrupted(segment)) {
-            credit.setDisruptedAttempt(segment.getHold().getAttempt());
+        if (isDisrupted(attemptRecord)) {
+            credit.setDisruptedAttempt(attemptRecord.getHold().getAttempt());
         }
         return credit.build();
     }

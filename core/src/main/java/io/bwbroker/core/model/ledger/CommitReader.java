@@ -12,11 +12,11 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ChargeSummary;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.LedgerCheckpoint;
-import io.bwbroker.proto.Segment;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads committed attempts for one query: first those that format versions 1 and 2 stored as rows, and then those of the
- * ledger, in the order of their charges. A cursor is the next key of {@link Table#SEGMENT}, or the next charge's seq.
+ * ledger, in the order of their charges. A cursor is the next key of {@link Table#ATTEMPT_RECORD}, or the next charge's seq.
  */
 final class CommitReader {
     /** Bounds the work for one page. */
@@ -51,8 +51,8 @@ final class CommitReader {
     }
 
     @Nullable
-    Segment findSegment(ByteString attempt) {
-        Segment changed = view.get(Table.SEGMENT.createKey(attempt), Segment.parser());
+    AttemptRecord findAttemptRecord(ByteString attempt) {
+        AttemptRecord changed = view.get(Table.ATTEMPT_RECORD.createKey(attempt), AttemptRecord.parser());
         if (changed != null) {
             return changed;
         }
@@ -61,38 +61,39 @@ final class CommitReader {
                 ? null
                 : Index.ATTEMPTS.findRow(
                         view.get(Index.createAttemptKey(decoded), IndexBucket.parser()), decoded.getSequence());
-        Segment segment = row == null ? null : readSegment(row);
-        return segment != null && segment.getHold().getAttempt().equals(attempt) ? segment : null;
+        AttemptRecord attemptRecord = row == null ? null : readAttemptRecord(row);
+        return attemptRecord != null && attemptRecord.getHold().getAttempt().equals(attempt) ? attemptRecord : null;
     }
 
     @Nullable
-    ByteString scanSegments(ByteString cursor, Predicate<Hold> filter, Predicate<Segment> visitor) {
+    ByteString scanAttemptRecords(ByteString cursor, Predicate<Hold> filter, Predicate<AttemptRecord> visitor) {
         LedgerCheckpoint checkpoint = view.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
         long firstSeq = checkpoint == null ? Long.MAX_VALUE : checkpoint.getFirstDecisionSeq();
         if (firstSeq > 1) {
-            scanSegmentRows(
+            scanAttemptRecordRows(
                     cursor,
-                    segment -> segment.getHold().getDecision().getSeq() >= firstSeq
-                            || !filter.test(segment.getHold())
-                            || visitor.test(segment));
+                    attemptRecord -> attemptRecord.getHold().getDecision().getSeq() >= firstSeq
+                            || !filter.test(attemptRecord.getHold())
+                            || visitor.test(attemptRecord));
         }
         return scanCharges(cursor, Long.MIN_VALUE, row -> {
-            Segment segment = readSegment(row);
-            if (row[Index.HOLD_SEQ] < firstSeq || !filter.test(segment.getHold())) {
+            AttemptRecord attemptRecord = readAttemptRecord(row);
+            if (row[Index.HOLD_SEQ] < firstSeq || !filter.test(attemptRecord.getHold())) {
                 return true;
             }
-            Segment changed = view.get(Table.SEGMENT.createKey(segment.getHold().getAttempt()), Segment.parser());
-            return visitor.test(changed != null ? changed : segment);
+            AttemptRecord changed = view.get(
+                    Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), AttemptRecord.parser());
+            return visitor.test(changed != null ? changed : attemptRecord);
         });
     }
 
     @Nullable
     ByteString scanLiveHolds(ByteString cursor, long endsAfterS, Predicate<LoggedHold> visitor) {
         if (!isChargeCursor(cursor) && !scanLegacyAllocations(endsAfterS, _ -> false)) {
-            scanSegmentRows(
+            scanAttemptRecordRows(
                     cursor,
-                    segment -> !hasLegacyAllocation(segment.getHold(), endsAfterS)
-                            || visitor.test(LoggedHold.fromMessage(segment.getHold())));
+                    attemptRecord -> !hasLegacyAllocation(attemptRecord.getHold(), endsAfterS)
+                            || visitor.test(LoggedHold.fromMessage(attemptRecord.getHold())));
         }
         return scanLedgerHolds(cursor, endsAfterS, visitor);
     }
@@ -144,23 +145,23 @@ final class CommitReader {
         }
     }
 
-    /** An allocation of format version 1 names no attempt, so all segments of its origin are read. */
+    /** An allocation of format version 1 names no attempt, so all attempt records of its origin are read. */
     private void addLegacyHolds(Allocation allocation, long endsAfterS, Set<Hold> holds) {
         String origin = allocation
                 .getReservationId()
                 .substring(0, allocation.getReservationId().indexOf('/'));
         ByteString prefix = allocation.getIngress().isEmpty()
-                ? Table.SEGMENT.getFirstKey().concat(ByteString.copyFromUtf8(origin + '\0'))
-                : Table.SEGMENT.createKey(Attempt.newBuilder()
+                ? Table.ATTEMPT_RECORD.getFirstKey().concat(ByteString.copyFromUtf8(origin + '\0'))
+                : Table.ATTEMPT_RECORD.createKey(Attempt.newBuilder()
                         .setTerm(allocation.getAttemptTerm())
                         .setSequence(allocation.getAttemptSequence())
                         .addDomains(origin)
                         .build()
                         .toByteString());
-        view.scan(prefix, prefix.concat(ByteString.fromHex("ff")), Segment.parser(), segment -> {
-            if (segment.getHold().getAllocation().equals(allocation)
-                    && hasLegacyAllocation(segment.getHold(), endsAfterS)) {
-                holds.add(segment.getHold());
+        view.scan(prefix, prefix.concat(ByteString.fromHex("ff")), AttemptRecord.parser(), attemptRecord -> {
+            if (attemptRecord.getHold().getAllocation().equals(allocation)
+                    && hasLegacyAllocation(attemptRecord.getHold(), endsAfterS)) {
+                holds.add(attemptRecord.getHold());
             }
             return true;
         });
@@ -180,20 +181,21 @@ final class CommitReader {
         return cursor.startsWith(Table.CHARGE_INDEX.getFirstKey());
     }
 
-    private void scanSegmentRows(ByteString cursor, Predicate<Segment> visitor) {
+    private void scanAttemptRecordRows(ByteString cursor, Predicate<AttemptRecord> visitor) {
         if (isChargeCursor(cursor)) {
             return;
         }
         view.scan(
-                cursor.isEmpty() ? Table.SEGMENT.getFirstKey() : cursor,
-                Table.SEGMENT.getEndKey(),
-                Segment.parser(),
-                segment -> {
+                cursor.isEmpty() ? Table.ATTEMPT_RECORD.getFirstKey() : cursor,
+                Table.ATTEMPT_RECORD.getEndKey(),
+                AttemptRecord.parser(),
+                attemptRecord -> {
                     scannedCount++;
                     // A tombstone does not contain its key, so no page ends at one.
-                    if (segment.hasHold() && (!visitor.test(segment) || scannedCount >= MAX_SCANNED_COUNT)) {
-                        nextCursor = StoreKeys.createSuccessorKey(
-                                Table.SEGMENT.createKey(segment.getHold().getAttempt()));
+                    if (attemptRecord.hasHold()
+                            && (!visitor.test(attemptRecord) || scannedCount >= MAX_SCANNED_COUNT)) {
+                        nextCursor = StoreKeys.createSuccessorKey(Table.ATTEMPT_RECORD.createKey(
+                                attemptRecord.getHold().getAttempt()));
                     }
                     return nextCursor == null;
                 });
@@ -241,8 +243,8 @@ final class CommitReader {
         return RecordCodec.decodeHoldRecord(blocks.readFrame(row[Index.POSITION]));
     }
 
-    private Segment readSegment(long[] row) {
-        return Projections.decodeSegment(
+    private AttemptRecord readAttemptRecord(long[] row) {
+        return Projections.decodeAttemptRecord(
                 blocks.readFrame(row[Index.POSITION]), blocks.readFrame(row[Index.COMMIT_POSITION]));
     }
 

@@ -10,6 +10,7 @@ import io.bwbroker.core.model.store.KeyValueView;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Document;
@@ -19,7 +20,6 @@ import io.bwbroker.proto.IndexBucket;
 import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,29 +109,34 @@ public record History(KeyValueView view) {
         return new CommitReader(view).findLiveHolds(reservationId, endsAfterS);
     }
 
-    /** Returns the next segments of committed attempts, released or not, whose hold passes {@code filter}. */
-    public Page<Segment> listSegments(ByteString cursor, Predicate<Hold> filter, int maxCount) {
-        List<Segment> segments = new ArrayList<>();
+    /** Returns the next attempt records of committed attempts, released or not, whose hold passes {@code filter}. */
+    public Page<AttemptRecord> listAttemptRecords(ByteString cursor, Predicate<Hold> filter, int maxCount) {
+        List<AttemptRecord> attemptRecords = new ArrayList<>();
         return new Page<>(
-                segments, scanSegments(cursor, filter, segment -> segments.add(segment) && segments.size() < maxCount));
+                attemptRecords,
+                scanAttemptRecords(
+                        cursor,
+                        filter,
+                        attemptRecord -> attemptRecords.add(attemptRecord) && attemptRecords.size() < maxCount));
     }
 
-    /** As {@link #listSegments}, for a page that ends with the segment for which {@code visitor} returns false. Returns the next cursor. */
-    public @Nullable ByteString scanSegments(ByteString cursor, Predicate<Hold> filter, Predicate<Segment> visitor) {
-        return new CommitReader(view).scanSegments(cursor, filter, visitor);
+    /** As {@link #listAttemptRecords}, for a page that ends with the attempt record for which {@code visitor} returns false. Returns the next cursor. */
+    public @Nullable ByteString scanAttemptRecords(
+            ByteString cursor, Predicate<Hold> filter, Predicate<AttemptRecord> visitor) {
+        return new CommitReader(view).scanAttemptRecords(cursor, filter, visitor);
     }
 
-    public @Nullable Segment findSegment(ByteString attempt) {
-        return new CommitReader(view).findSegment(attempt);
+    public @Nullable AttemptRecord findAttemptRecord(ByteString attempt) {
+        return new CommitReader(view).findAttemptRecord(attempt);
     }
 
     /**
      * Returns a commit that came directly from {@code originId}, in {@code term}, from {@code firstSequence} on and with {@code arrivalMs}.
-     * The segment is the default instance if there is none, and absent if there are too many attempts to tell.
+     * The attempt record is the default instance if there is none, and absent if there are too many attempts to tell.
      */
-    public Optional<Segment> findCommitByArrival(String originId, int term, long firstSequence, long arrivalMs) {
+    public Optional<AttemptRecord> findCommitByArrival(String originId, int term, long firstSequence, long arrivalMs) {
         BlockReader blocks = new BlockReader(view);
-        Segment.Builder found = Segment.newBuilder();
+        AttemptRecord.Builder found = AttemptRecord.newBuilder();
         int[] rowCount = {0};
         boolean exhausted = view.scanAll(
                 Index.ATTEMPTS.createKey(originId, term, firstSequence),
@@ -146,7 +151,7 @@ public record History(KeyValueView view) {
                     if (hold.getAttempt().getArrivalMs() == arrivalMs
                             && hold.getUpstreamDomain().equals(originId)) {
                         found.mergeFrom(
-                                Projections.decodeSegment(record, blocks.readFrame(row[Index.COMMIT_POSITION])));
+                                Projections.decodeAttemptRecord(record, blocks.readFrame(row[Index.COMMIT_POSITION])));
                     }
                     return !found.hasHold() && ++rowCount[0] < MAX_SEARCHED_ATTEMPT_COUNT;
                 }));

@@ -8,12 +8,12 @@ import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.ChargeSummary;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerBlock;
 import io.bwbroker.proto.LedgerCheckpoint;
-import io.bwbroker.proto.Segment;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends durable records to the store's blocks, and indexes them. {@link History} derives decisions, charges, allocations,
- * events and segments from them. Whatever is incomplete, such as the last block, reaches the store only at a checkpoint.
+ * events and attempt records from them. Whatever is incomplete, such as the last block, reaches the store only at a checkpoint.
  * It is used on the state thread.
  */
 public final class Ledger {
@@ -118,18 +118,19 @@ public final class Ledger {
     }
 
     /**
-     * Passes the segment that the commit of {@code attempt} left to {@code onResult}, or null if the index has none. A row of
-     * {@link Table#SEGMENT} takes precedence. A new attempt needs no read, because its origin's latest bucket is cached.
+     * Passes the attempt record that the commit of {@code attempt} left to {@code onResult}, or null if the index has none. A row of
+     * {@link Table#ATTEMPT_RECORD} takes precedence. A new attempt needs no read, because its origin's latest bucket is cached.
      */
-    public void findSegment(DecodedAttempt attempt, ReadScheduler scheduler, Consumer<@Nullable Segment> onResult) {
+    public void findAttemptRecord(
+            DecodedAttempt attempt, ReadScheduler scheduler, Consumer<@Nullable AttemptRecord> onResult) {
         BucketCache.Bucket bucket =
                 buckets.findCachedBucket(Index.ATTEMPTS, attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
         if (bucket != null) {
-            readSegment(attempt, bucket, scheduler, onResult);
+            readAttemptRecord(attempt, bucket, scheduler, onResult);
         } else {
             scheduler.scheduleRead(
                     Index.createAttemptKey(attempt),
-                    () -> readSegment(attempt, getAttemptBucket(attempt), scheduler, onResult));
+                    () -> readAttemptRecord(attempt, getAttemptBucket(attempt), scheduler, onResult));
         }
     }
 
@@ -137,11 +138,11 @@ public final class Ledger {
         return buckets.getBucket(Index.ATTEMPTS, attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
     }
 
-    private void readSegment(
+    private void readAttemptRecord(
             DecodedAttempt attempt,
             BucketCache.Bucket bucket,
             ReadScheduler scheduler,
-            Consumer<@Nullable Segment> onResult) {
+            Consumer<@Nullable AttemptRecord> onResult) {
         long[] row = bucket.findRow(attempt.getSequence());
         if (row == null) {
             onResult.accept(null);
@@ -151,8 +152,8 @@ public final class Ledger {
                 row[Index.POSITION],
                 scheduler,
                 hold -> readFrame(row[Index.COMMIT_POSITION], scheduler, commit -> {
-                    Segment segment = Projections.decodeSegment(hold, commit);
-                    onResult.accept(segment.getHold().getAttempt().equals(attempt.key()) ? segment : null);
+                    AttemptRecord attemptRecord = Projections.decodeAttemptRecord(hold, commit);
+                    onResult.accept(attemptRecord.getHold().getAttempt().equals(attempt.key()) ? attemptRecord : null);
                 }));
     }
 
@@ -193,8 +194,8 @@ public final class Ledger {
         // An origin that was rolled back, or is dishonest, may repeat a sequence number.
         if (commit.hold().getSeq() < firstDecisionSeq || bucket.containsRow(attempt.getSequence())) {
             store.put(
-                    Table.SEGMENT.createKey(commit.hold().getAttemptKey()),
-                    Projections.decodeSegment(commit.hold().getRecord(), commit.commitRecord()));
+                    Table.ATTEMPT_RECORD.createKey(commit.hold().getAttemptKey()),
+                    Projections.decodeAttemptRecord(commit.hold().getRecord(), commit.commitRecord()));
         } else {
             buckets.addRow(bucket, attempt.getSequence(), holdPosition, commitPosition);
         }

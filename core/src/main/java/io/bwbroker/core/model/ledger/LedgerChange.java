@@ -19,7 +19,7 @@ public sealed interface LedgerChange {
 
     record Aborted(long holdSeq) implements LedgerChange {}
 
-    /** A charge, an allocation, a segment and, unless {@code eventSeq} is 0, an {@code ALLOCATED} event at {@code timeMs}. */
+    /** A charge, an allocation, an attempt record and, unless {@code eventSeq} is 0, an {@code ALLOCATED} event at {@code timeMs}. */
     record Committed(LoggedHold hold, ByteString commitRecord, long chargeSeq, long eventSeq, long timeMs)
             implements LedgerChange {}
 

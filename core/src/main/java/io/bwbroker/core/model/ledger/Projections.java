@@ -7,13 +7,13 @@ import io.bwbroker.core.model.codec.LoggedCommit;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitRecord;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Segment;
 
 /** Derives what a reader sees from the records in the ledger. */
 public final class Projections {
@@ -67,11 +67,11 @@ public final class Projections {
         }
     }
 
-    /** Returns the segment as the commit left it. */
-    public static Segment decodeSegment(ByteString holdRecord, ByteString commitRecord) {
+    /** Returns the attempt record as the commit left it. */
+    public static AttemptRecord decodeAttemptRecord(ByteString holdRecord, ByteString commitRecord) {
         Hold hold = RecordCodec.decodeHoldRecord(holdRecord).toHold();
         CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
-        return Segment.newBuilder()
+        return AttemptRecord.newBuilder()
                 .setHold(removeOverlaps(hold))
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
                 .addAllCommitReceipts(commit.getReceiptsList())

@@ -63,13 +63,13 @@ public final class StoreKeys {
         RESERVATION('q'),
         /** {@code LedgerEntry} by seq. */
         CREDIT('r'),
-        /** {@code Segment} by serialized attempt. Only format version 1 has it, and a store moves its rows when it opens. */
-        LEGACY_SEGMENT('s'),
-        /** {@code Segment} by origin, term, sequence number and serialized attempt, if it is refused or has changed since its commit. */
-        SEGMENT('t') {
+        /** {@code AttemptRecord} by serialized attempt. Only format version 1 has it, and a store moves its rows when it opens. */
+        LEGACY_ATTEMPT_RECORD('s'),
+        /** {@code AttemptRecord} by origin, term, sequence number and serialized attempt, if it is refused or has changed since its commit. */
+        ATTEMPT_RECORD('t') {
             @Override
             public ByteString createKey(ByteString attempt) {
-                return SegmentKeys.createKey(getFirstKey().byteAt(0), attempt);
+                return AttemptRecordKeys.createKey(getFirstKey().byteAt(0), attempt);
             }
         },
         /** {@code Termination} by reservation ID. */
@@ -88,8 +88,8 @@ public final class StoreKeys {
         EPOCHS('Y'),
         /** {@code NeighbourPosition} by neighbour. */
         NEIGHBOUR_POSITION('Z'),
-        /** {@code RecentSegment} by neighbour, kind and position in a ring. */
-        RECENT_SEGMENT('w');
+        /** {@code RecentAttemptRecord} by neighbour, kind and position in a ring. */
+        RECENT_ATTEMPT_RECORD('w');
 
         private final byte prefix;
 

@@ -7,10 +7,10 @@ import io.bwbroker.proto.Attempt;
 import java.nio.ByteBuffer;
 
 /**
- * Orders the segments of each origin as it created their attempts. A key ends with the whole attempt, so the fields before
+ * Orders the attempt records of each origin as it created their attempts. A key ends with the whole attempt, so the fields before
  * it affect only the order: no choice or encoding of them makes two attempts share a key.
  */
-public final class SegmentKeys {
+public final class AttemptRecordKeys {
     private static final int ORDER_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
     private static final int TERM_TAG = Attempt.TERM_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
@@ -20,7 +20,7 @@ public final class SegmentKeys {
     private final ByteString attempt;
     private int offset;
 
-    private SegmentKeys(ByteString attempt) {
+    private AttemptRecordKeys(ByteString attempt) {
         this.attempt = attempt;
     }
 
@@ -43,7 +43,7 @@ public final class SegmentKeys {
      * attempt that starts with other fields gets the empty origin.
      */
     static ByteString createKey(byte tablePrefix, ByteString attempt) {
-        SegmentKeys reader = new SegmentKeys(attempt);
+        AttemptRecordKeys reader = new AttemptRecordKeys(attempt);
         int term = reader.skipTag(TERM_TAG) ? (int) reader.readVarint() : 0;
         long sequence = reader.skipTag(SEQUENCE_TAG) ? reader.readVarint() : 0;
         int originLength =

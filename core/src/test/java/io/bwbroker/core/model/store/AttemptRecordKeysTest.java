@@ -10,7 +10,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-class SegmentKeysTest {
+class AttemptRecordKeysTest {
     private static ByteString createAttempt(String origin, int term, long sequence) {
         return Attempt.newBuilder()
                 .setTerm(term)
@@ -28,22 +28,23 @@ class SegmentKeysTest {
                                 createAttempt("a", 255, 1),
                                 createAttempt("a", 256, 0),
                                 createAttempt("ab", 1, 1))
-                        .map(Table.SEGMENT::createKey))
+                        .map(Table.ATTEMPT_RECORD::createKey))
                 .isSortedAccordingTo(ByteString.unsignedLexicographicalComparator());
     }
 
     @Property
     void keyContainsAnyBytesAsItsAttempt(@ForAll byte[] bytes) {
         ByteString attempt = ByteString.copyFrom(bytes);
-        assertThat(SegmentKeys.getAttempt(Table.SEGMENT.createKey(attempt))).isEqualTo(attempt);
+        assertThat(AttemptRecordKeys.getAttempt(Table.ATTEMPT_RECORD.createKey(attempt)))
+                .isEqualTo(attempt);
     }
 
     @Property
     void attemptWithAZeroByteGivesTheSuccessorKey(@ForAll String origin, @ForAll int term, @ForAll long sequence) {
         ByteString attempt = createAttempt(origin, term, sequence);
         ByteString zeroByte = ByteString.copyFrom(new byte[1]);
-        ByteString key = Table.SEGMENT.createKey(attempt);
-        assertThat(Table.SEGMENT.createKey(attempt.concat(zeroByte))).isEqualTo(key.concat(zeroByte));
-        assertThat(SegmentKeys.getAttempt(key)).isEqualTo(attempt);
+        ByteString key = Table.ATTEMPT_RECORD.createKey(attempt);
+        assertThat(Table.ATTEMPT_RECORD.createKey(attempt.concat(zeroByte))).isEqualTo(key.concat(zeroByte));
+        assertThat(AttemptRecordKeys.getAttempt(key)).isEqualTo(attempt);
     }
 }

@@ -5,10 +5,10 @@ import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.StoreKeys.Table;
-import io.bwbroker.proto.RecentSegment;
-import io.bwbroker.proto.RecentSegment.Kind;
-import io.bwbroker.proto.RecentSegmentOrBuilder;
-import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.RecentAttemptRecord;
+import io.bwbroker.proto.RecentAttemptRecord.Kind;
+import io.bwbroker.proto.RecentAttemptRecordOrBuilder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -18,33 +18,34 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest segments of each border, which show a neighbour that it was rolled back. A session keeps the order of signals,
+ * The latest attempt records of each border, which show a neighbour that it was rolled back. A session keeps the order of signals,
  * so a neighbour that knows the last one of each kind knows all. The others cover a signal that was queued or repeated.
- * The rings have only durable segments, and reach the store at its checkpoints.
+ * The rings have only durable attempt records, and reach the store at its checkpoints.
  */
-public final class RecentSegments {
+public final class RecentAttemptRecords {
     private static final int KIND_COUNT = Kind.values().length - 1;
     private static final int RING_SIZE = 4;
-    public static final int MAX_SEGMENT_COUNT = KIND_COUNT * RING_SIZE;
+    public static final int MAX_ATTEMPT_RECORD_COUNT = KIND_COUNT * RING_SIZE;
 
-    /** Has either a segment or the records of a commit. */
-    private record Entry(long holdSeq, @Nullable Segment segment, ByteString holdRecord, ByteString commitRecord) {
-        static final Entry EMPTY = new Entry(Segment.getDefaultInstance());
+    /** Has either an attempt record or the records of a commit. */
+    private record Entry(
+            long holdSeq, @Nullable AttemptRecord attemptRecord, ByteString holdRecord, ByteString commitRecord) {
+        static final Entry EMPTY = new Entry(AttemptRecord.getDefaultInstance());
 
-        Entry(Segment segment) {
-            this(segment.getHold().getDecision().getSeq(), segment, ByteString.EMPTY, ByteString.EMPTY);
+        Entry(AttemptRecord attemptRecord) {
+            this(attemptRecord.getHold().getDecision().getSeq(), attemptRecord, ByteString.EMPTY, ByteString.EMPTY);
         }
 
-        RecentSegment.Builder toRecentSegment() {
-            return segment != null
-                    ? RecentSegment.newBuilder().setSegment(segment)
-                    : RecentSegment.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
+        RecentAttemptRecord.Builder toRecentAttemptRecord() {
+            return attemptRecord != null
+                    ? RecentAttemptRecord.newBuilder().setAttemptRecord(attemptRecord)
+                    : RecentAttemptRecord.newBuilder().setHoldRecord(holdRecord).setCommitRecord(commitRecord);
         }
     }
 
     /** The rings of one neighbour: for each kind, the entries by their serial modulo the size. */
     private static final class Border {
-        final Entry[] entries = new Entry[MAX_SEGMENT_COUNT];
+        final Entry[] entries = new Entry[MAX_ATTEMPT_RECORD_COUNT];
         final long[] lastSerials = new long[KIND_COUNT];
         final long[] writtenSerials = new long[KIND_COUNT];
 
@@ -53,7 +54,7 @@ public final class RecentSegments {
         }
 
         Border(Border other) {
-            System.arraycopy(other.entries, 0, entries, 0, MAX_SEGMENT_COUNT);
+            System.arraycopy(other.entries, 0, entries, 0, MAX_ATTEMPT_RECORD_COUNT);
             System.arraycopy(other.lastSerials, 0, lastSerials, 0, KIND_COUNT);
         }
 
@@ -66,7 +67,7 @@ public final class RecentSegments {
     }
 
     /** Runs when its record is durable. */
-    private record Addition(RecentSegments table, Border border, int kind, Entry entry) implements Runnable {
+    private record Addition(RecentAttemptRecords table, Border border, int kind, Entry entry) implements Runnable {
         @Override
         public void run() {
             table.pendingAdditions.removeFirst();
@@ -83,12 +84,12 @@ public final class RecentSegments {
 
     private final Runnable checkpointWriter = this::writeRows;
 
-    RecentSegments(KeyValueStore store) {
+    RecentAttemptRecords(KeyValueStore store) {
         this.store = store;
     }
 
-    /** Includes the segments of records that are not durable yet. */
-    public List<Segment> listSegments(String neighbourId) {
+    /** Includes the attempt records of records that are not durable yet. */
+    public List<AttemptRecord> listAttemptRecords(String neighbourId) {
         Border durable = getBorder(neighbourId);
         Border border = new Border(durable);
         for (Addition addition : pendingAdditions) {
@@ -97,17 +98,20 @@ public final class RecentSegments {
             }
         }
         return Arrays.stream(border.entries)
-                .map(entry -> getSegment(entry.toRecentSegment()))
-                .filter(Segment::hasHold)
+                .map(entry -> getAttemptRecord(entry.toRecentAttemptRecord()))
+                .filter(AttemptRecord::hasHold)
                 .toList();
     }
 
     void load() {
         store.scan(
-                Table.RECENT_SEGMENT.getFirstKey(), Table.RECENT_SEGMENT.getEndKey(), RecentSegment.parser(), row -> {
+                Table.RECENT_ATTEMPT_RECORD.getFirstKey(),
+                Table.RECENT_ATTEMPT_RECORD.getEndKey(),
+                RecentAttemptRecord.parser(),
+                row -> {
                     Border border = getBorder(row.getNeighbour());
                     int kind = row.getKindValue();
-                    border.entries[getIndex(kind, row.getSerial())] = new Entry(getSegment(row));
+                    border.entries[getIndex(kind, row.getSerial())] = new Entry(getAttemptRecord(row));
                     border.lastSerials[kind] = Math.max(border.lastSerials[kind], row.getSerial());
                     border.writtenSerials[kind] = border.lastSerials[kind];
                     return true;
@@ -120,12 +124,20 @@ public final class RecentSegments {
         addEntry(logged.getDownstreamDomain(), Kind.OUTBOUND_VALUE, entry, transaction);
     }
 
-    void addRelease(Segment segment, Transaction transaction) {
-        addEntry(segment.getHold().getUpstreamDomain(), Kind.RELEASED_VALUE, new Entry(segment), transaction);
+    void addRelease(AttemptRecord attemptRecord, Transaction transaction) {
+        addEntry(
+                attemptRecord.getHold().getUpstreamDomain(),
+                Kind.RELEASED_VALUE,
+                new Entry(attemptRecord),
+                transaction);
     }
 
-    void addCredit(Segment segment, Transaction transaction) {
-        addEntry(segment.getHold().getDownstreamDomain(), Kind.CREDITED_VALUE, new Entry(segment), transaction);
+    void addCredit(AttemptRecord attemptRecord, Transaction transaction) {
+        addEntry(
+                attemptRecord.getHold().getDownstreamDomain(),
+                Kind.CREDITED_VALUE,
+                new Entry(attemptRecord),
+                transaction);
     }
 
     private void addEntry(String neighbourId, int kind, Entry entry, Transaction transaction) {
@@ -145,10 +157,10 @@ public final class RecentSegments {
                         serial <= lastSerial;
                         serial++) {
                     store.put(
-                            Table.RECENT_SEGMENT.createKey(
+                            Table.RECENT_ATTEMPT_RECORD.createKey(
                                     ByteString.copyFromUtf8(neighbourId + '\0' + kind + serial % RING_SIZE)),
                             border.entries[getIndex(kind, serial)]
-                                    .toRecentSegment()
+                                    .toRecentAttemptRecord()
                                     .setNeighbour(neighbourId)
                                     .setKindValue(kind)
                                     .setSerial(serial)
@@ -163,10 +175,10 @@ public final class RecentSegments {
         return bordersByNeighbour.computeIfAbsent(neighbourId, _ -> new Border());
     }
 
-    private static Segment getSegment(RecentSegmentOrBuilder row) {
+    private static AttemptRecord getAttemptRecord(RecentAttemptRecordOrBuilder row) {
         return row.getHoldRecord().isEmpty()
-                ? row.getSegment()
-                : Projections.decodeSegment(row.getHoldRecord(), row.getCommitRecord());
+                ? row.getAttemptRecord()
+                : Projections.decodeAttemptRecord(row.getHoldRecord(), row.getCommitRecord());
     }
 
     private static int getIndex(int kind, long serial) {

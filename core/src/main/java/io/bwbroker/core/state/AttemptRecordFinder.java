@@ -6,14 +6,14 @@ import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.ledger.Projections;
 import io.bwbroker.core.model.store.KeyValueStore;
-import io.bwbroker.proto.Segment;
+import io.bwbroker.proto.AttemptRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, for a leader, the segments that have no row because they have not changed since their commit. */
-final class SegmentFinder {
+/** Finds, for a leader, the attempt records that have no row because they have not changed since their commit. */
+final class AttemptRecordFinder {
     private final Ledger ledger;
     private final Map<AttemptKey, LedgerChange.Committed> pendingCommits = new HashMap<>();
 
@@ -21,11 +21,11 @@ final class SegmentFinder {
     private final RowCache cache = new RowCache();
 
     private final Ledger.ReadScheduler residentReads;
-    private final Consumer<@Nullable Segment> resultCacher = this::cacheResult;
+    private final Consumer<@Nullable AttemptRecord> resultCacher = this::cacheResult;
     private boolean lookupFinished;
-    private @Nullable Segment result;
+    private @Nullable AttemptRecord result;
 
-    SegmentFinder(KeyValueStore store, Ledger ledger) {
+    AttemptRecordFinder(KeyValueStore store, Ledger ledger) {
         this.ledger = ledger;
         residentReads = (key, read) -> {
             if (store.isResident(key)) {
@@ -44,49 +44,49 @@ final class SegmentFinder {
     }
 
     @Nullable
-    Segment findSegment(DecodedAttempt attempt) {
-        loadSegment(attempt, (_, read) -> read.run());
+    AttemptRecord findAttemptRecord(DecodedAttempt attempt) {
+        loadAttemptRecord(attempt, (_, read) -> read.run());
         return result;
     }
 
-    /** Returns whether {@link #findSegment} would answer without reading the disk. */
+    /** Returns whether {@link #findAttemptRecord} would answer without reading the disk. */
     boolean isResident(DecodedAttempt attempt) {
-        return loadSegment(attempt, residentReads);
+        return loadAttemptRecord(attempt, residentReads);
     }
 
-    /** Returns whether the last {@link #isResident} has found a segment. */
+    /** Returns whether the last {@link #isResident} has found an attempt record. */
     boolean hasResult() {
         return result != null;
     }
 
     void prefetch(DecodedAttempt attempt, Ledger.ReadScheduler scheduler, Runnable onLoaded) {
-        ledger.findSegment(attempt, scheduler, segment -> {
-            cacheResult(segment);
+        ledger.findAttemptRecord(attempt, scheduler, attemptRecord -> {
+            cacheResult(attemptRecord);
             onLoaded.run();
         });
     }
 
-    /** Sets {@link #result} to the segment of {@code attempt}. Returns false if {@code scheduler} has left out a read. */
-    private boolean loadSegment(DecodedAttempt attempt, Ledger.ReadScheduler scheduler) {
-        result = (Segment) cache.findRow(attempt.key());
+    /** Sets {@link #result} to the attempt record of {@code attempt}. Returns false if {@code scheduler} has left out a read. */
+    private boolean loadAttemptRecord(DecodedAttempt attempt, Ledger.ReadScheduler scheduler) {
+        result = (AttemptRecord) cache.findRow(attempt.key());
         if (result != null) {
             return true;
         }
         lookupFinished = false;
         LedgerChange.Committed pending = pendingCommits.get(attempt.getAttemptKey());
         if (pending != null) {
-            cacheResult(Projections.decodeSegment(pending.hold().getRecord(), pending.commitRecord()));
+            cacheResult(Projections.decodeAttemptRecord(pending.hold().getRecord(), pending.commitRecord()));
         } else {
-            ledger.findSegment(attempt, scheduler, resultCacher);
+            ledger.findAttemptRecord(attempt, scheduler, resultCacher);
         }
         return lookupFinished;
     }
 
-    private void cacheResult(@Nullable Segment segment) {
+    private void cacheResult(@Nullable AttemptRecord attemptRecord) {
         lookupFinished = true;
-        result = segment;
-        if (segment != null && cache.findRow(segment.getHold().getAttempt()) == null) {
-            cache.addRow(segment.getHold().getAttempt(), segment);
+        result = attemptRecord;
+        if (attemptRecord != null && cache.findRow(attemptRecord.getHold().getAttempt()) == null) {
+            cache.addRow(attemptRecord.getHold().getAttempt(), attemptRecord);
         }
     }
 }
