@@ -47,3 +47,22 @@ A held member may be aborted only if no sibling is committed, and any neighbour 
 
 At first the holds also waited for the scans of the connected neighbours, and stayed for 15.5 s during a scan of 53,000 records under load. The origin now asks each neighbour for a
 commit with the group's term and arrival time, which the attempt index answers. The scan still decides if the neighbour runs `afa51d9`, or has 20,000 later commits of that term.
+
+## Lost evidence
+
+`charge-drift` failed once in CI at `0a63132`: the audit's listing at a transit domain had no final answer for 30 s, and its last attempt ended with "no answer in time".
+The scenario restarts every node and then loses 2% of all signals. Evidence was sent once per session, so a leader that lost it kept its gate closed until that session ended.
+Traffic took other routes, and only the audit noticed. Each attempt waited 5 s for its 503, and the client's deadline cut the last one off, which hid the reason.
+The simulation never lost evidence. The logs of the CI run were gone, and four more runs passed. A restart of `small` with `signalLossPercent=50`, followed by `audit`,
+gave the same message, and passed after the fix. One restart with 30% did not show it.
+
+| Guess | Result |
+| --- | --- |
+| The listing waits for an uncertain commit | Wrong. The domain has no sites, and that wait ends after 5 s with an answer. |
+| A stream stalls between the nodes and the JDK's client | Not seen in 2,357 listings by new clients at a load average of up to 125. The slowest took 2.6 s. |
+
+| Option | Verdict |
+| --- | --- |
+| Exempt evidence from the injected loss | Rejected: a congested session dropped it too. |
+| Ask every neighbour until its evidence has arrived | A peer that sends none is asked forever. That took `FlowControlTest` with 35 origins below its goodput. |
+| A closed gate keeps one request in the outbox | Built. A serving domain sends nothing more. |

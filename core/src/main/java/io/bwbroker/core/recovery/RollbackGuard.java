@@ -79,7 +79,7 @@ public final class RollbackGuard implements SignalFilter {
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         RecordAdopter adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
-        gate = new StartupGate(log, scheduler);
+        gate = new StartupGate(log, scheduler, channel, sessions);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredOriginListener);
         recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
@@ -164,6 +164,7 @@ public final class RollbackGuard implements SignalFilter {
         BorderMessage message = BorderChannel.decodeMessage(signal);
         switch (message.getKindCase()) {
             case EVIDENCE -> detector.onEvidence(neighbourId, message.getEvidence());
+            case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
             case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
             case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
             case SIGNED_POSITION -> positions.storePosition(neighbourId, message.getSignedPosition());

@@ -1,7 +1,9 @@
 package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.LogRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,11 +13,26 @@ public final class StartupGate {
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final Map<Object, Runnable> delayedTasks = new LinkedHashMap<>();
+    private final Outbox.Entry evidenceRequest;
     private boolean closed;
 
-    StartupGate(LeaderLog log, Scheduler scheduler) {
+    StartupGate(LeaderLog log, Scheduler scheduler, BorderChannel channel, SessionTable sessions) {
         this.log = log;
         this.scheduler = scheduler;
+        this.evidenceRequest = new Outbox.Entry() {
+            @Override
+            protected void send() {
+                sessions.listConnected()
+                        .forEach(id -> channel.sendMessage(
+                                id, BorderMessage.newBuilder().setEvidenceRequest(true)));
+            }
+
+            // Empty, because a new session brings the evidence without a request.
+            @Override
+            protected String getNeighbourId() {
+                return "";
+            }
+        };
     }
 
     public boolean isClosed() {
@@ -37,7 +54,10 @@ public final class StartupGate {
         closed = newClosed;
         log.append(LogRecord.newBuilder().setVerifiedTerm(closed ? 0 : log.getTerm()))
                 .markAwaited();
-        if (!closed) {
+        if (closed) {
+            scheduler.getOutbox().add(evidenceRequest);
+        } else {
+            evidenceRequest.cancel();
             delayedTasks.values().forEach(scheduler::enqueue);
             delayedTasks.clear();
         }

@@ -25,6 +25,7 @@ public final class SignalNetwork {
     private final Scheduler scheduler;
     private final Set<Direction> cuts = new HashSet<>();
     private Predicate<Envelope> interceptor = envelope -> false;
+    private Predicate<Envelope> borderInterceptor = envelope -> false;
     private UnaryOperator<Envelope> borderRewriter = UnaryOperator.identity();
     private final Map<String, Long> busyUntilUsByDomain = new HashMap<>();
     private long processingTimeUs;
@@ -39,6 +40,11 @@ public final class SignalNetwork {
     /** {@code newInterceptor} sees each signal that is sent, and returns true to drop it. */
     public void setInterceptor(Predicate<Envelope> newInterceptor) {
         interceptor = newInterceptor;
+    }
+
+    /** As {@link #setInterceptor}, for border messages. */
+    public void setBorderInterceptor(Predicate<Envelope> newInterceptor) {
+        borderInterceptor = newInterceptor;
     }
 
     /** {@code newRewriter} replaces each border message on its way. The interceptor does not see those. */
@@ -100,6 +106,7 @@ public final class SignalNetwork {
         boolean repeated = !message.hasEvidence() && !message.hasSignedPosition() && !message.hasRecoveredOrigins();
         SimulatedDomain destination = federation.getDomain(envelope.to());
         if ((repeated && scheduler.drawBoolean(conditions.lossProbability()))
+                || borderInterceptor.test(envelope)
                 || destination == null
                 || !sender.sessions.containsKey(envelope.to())) {
             return;

@@ -74,6 +74,31 @@ class DataLossTest {
         assertThat(scenario.getCounts("d1").getChargeCount()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedDomainServesAfterSessionsLoseEvidence(boolean rolledBack) {
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        Reservation confirmed = reserve("east", "d2", 1_000).getValue();
+        scenario.runForMs(2_000);
+        scenario.federation
+                .getNetwork()
+                .setBorderInterceptor(envelope -> envelope.parseBorderMessage().hasEvidence());
+        if (rolledBack) {
+            rollBack(snapshot);
+        } else {
+            scenario.stop("d1");
+            scenario.start("d1");
+        }
+        assertUnavailable(awaitListing());
+
+        scenario.federation.getNetwork().setBorderInterceptor(_ -> false);
+        scenario.runForMs(3_000);
+
+        assertThat(awaitListing().getReply()).isInstanceOf(Reply.Success.class);
+        assertThat(reserve("east", "d2", 1_000).getValue()).isEqualTo(confirmed);
+        scenario.finish();
+    }
+
     @Test
     void failoverWaitsForNobody() {
         List.of("d0", "d2").forEach(scenario::stop);
@@ -437,6 +462,11 @@ class DataLossTest {
         scenario.await(scenario.checker.<Outage>callLeader(
                         ownerId, (node, callback) -> node.getBroker().putOutage("operator", outage, callback)))
                 .getValue();
+    }
+
+    private ClientCall<Long> awaitListing() {
+        return scenario.await(scenario.checker.<Long>callLeader(
+                "d1", (node, callback) -> node.getBroker().awaitReservationListing(CheckedClient.CUSTOMER, callback)));
     }
 
     private List<Event> listEvents(long afterSeq) {
