@@ -28,6 +28,7 @@ import io.bwbroker.core.origin.GroupHandler;
 import io.bwbroker.core.origin.PendingCalls;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.recovery.CallGuard;
+import io.bwbroker.core.recovery.RecoveryPhase;
 import io.bwbroker.core.recovery.RollbackGuard;
 import io.bwbroker.core.recovery.SessionTable;
 import io.bwbroker.core.recovery.StartupGate;
@@ -196,8 +197,14 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 scheduler,
                 environment,
                 new DisruptionRecorder(
-                        state, log, reader, clockGuard, coordinator, guard::isOperating, guard::isComplete),
-                guard::hasCollected);
+                        state,
+                        log,
+                        reader,
+                        clockGuard,
+                        coordinator,
+                        () -> guard.hasReached(RecoveryPhase.ADMITTING),
+                        () -> guard.hasReached(RecoveryPhase.COMPLETE)),
+                () -> guard.hasReached(RecoveryPhase.COLLECTED));
         TerminationHandler terminations =
                 new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
@@ -291,42 +298,40 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void reserve(
             String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkRequest(customer, requestId);
+        handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
+            leader.guard.checkRequest(customer, requestId, RecoveryPhase.ADMITTING);
             leader.customers.reserve(customer, requestId, request, call);
         });
     }
 
     @Override
     public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkReservation(customer, requestId);
+        handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
+            leader.guard.checkRequest(customer, requestId, RecoveryPhase.RECOVERED);
             leader.customers.getReservation(customer, requestId, call);
         });
     }
 
     @Override
     public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkReservation(customer, requestId);
+        handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
+            leader.guard.checkRequest(customer, requestId, RecoveryPhase.RECOVERED);
             leader.customers.release(customer, requestId, call);
         });
     }
 
     @Override
     public void quote(String customer, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
-            leader.customers.quote(customer, request, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.ADMITTING, callback, (leader, call) -> leader.customers.quote(customer, request, call));
     }
 
     @Override
     public void quoteRelease(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
-            leader.customers.quoteRelease(customer, requestId, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.RECOVERED,
+                callback,
+                (leader, call) -> leader.customers.quoteRelease(customer, requestId, call));
     }
 
     @Override
@@ -336,11 +341,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             Map<String, ReservationRequest> requests,
             Map<String, FeedRevision> revisions,
             Consumer<Reply<GroupStatus>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            requests.keySet().forEach(requestId -> leader.guard.checkRequest(customer, requestId));
-            if (!revisions.isEmpty()) {
-                leader.guard.checkAdmitting();
-            }
+        RecoveryPhase minPhase = revisions.isEmpty() ? RecoveryPhase.COLLECTED : RecoveryPhase.ADMITTING;
+        handleCustomerCall(minPhase, callback, (leader, call) -> {
+            requests.keySet().forEach(id -> leader.guard.checkRequest(customer, id, RecoveryPhase.ADMITTING));
             leader.groups.reserve(customer, groupId, requests, revisions, call);
         });
     }
@@ -357,10 +360,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             String revisionId,
             FeedRevision revision,
             Consumer<Reply<GroupStatus>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
-            leader.feedHandler.reviseFeed(customer, feedId, revisionId, revision, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.ADMITTING,
+                callback,
+                (leader, call) -> leader.feedHandler.reviseFeed(customer, feedId, revisionId, revision, call));
     }
 
     @Override
@@ -371,10 +374,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void quoteRevision(
             String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
-            leader.feedHandler.quoteRevision(customer, feedId, revision, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.ADMITTING,
+                callback,
+                (leader, call) -> leader.feedHandler.quoteRevision(customer, feedId, revision, call));
     }
 
     @Override
@@ -389,18 +392,16 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
-            leader.groups.getGroup(customer, groupId, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.RECOVERED, callback, (leader, call) -> leader.groups.getGroup(customer, groupId, call));
     }
 
     @Override
     public void awaitReservationListing(String customer, Consumer<Reply<Long>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
-            leader.customers.awaitReservationListing(customer, call);
-        });
+        handleCustomerCall(
+                RecoveryPhase.RECOVERED,
+                callback,
+                (leader, call) -> leader.customers.awaitReservationListing(customer, call));
     }
 
     @Override
@@ -436,7 +437,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback) {
         handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkCollected();
+            leader.guard.checkPhase(RecoveryPhase.COLLECTED);
             leader.terminations.terminate(actor, reservationId, reason, call);
         });
     }
@@ -444,7 +445,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback) {
         handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkAdmitting();
+            leader.guard.checkPhase(RecoveryPhase.ADMITTING);
             Identifiers.checkName("neighbour", neighbourId);
             if (sessions.isConnected(neighbourId)) {
                 throw new InvalidInputException(
@@ -490,9 +491,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     /** A feed is not whole while a recovery may still return some of its reservations. */
     private <T> void handleFeedCall(Consumer<Reply<T>> callback, BiConsumer<FeedHandler, PendingCall<T>> handler) {
+        handleCustomerCall(
+                RecoveryPhase.RECOVERED, callback, (leader, call) -> handler.accept(leader.feedHandler, call));
+    }
+
+    /** As {@link #handleGatedCall}, but fails before {@code minPhase}, and while the customer's token may be a revoked one. */
+    private <T> void handleCustomerCall(
+            RecoveryPhase minPhase, Consumer<Reply<T>> callback, BiConsumer<Leadership, PendingCall<T>> handler) {
         handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkRecovered();
-            handler.accept(leader.feedHandler, call);
+            leader.guard.checkConfigCurrent();
+            leader.guard.checkPhase(minPhase);
+            handler.accept(leader, call);
         });
     }
 

@@ -26,18 +26,13 @@ public final class CallGuard {
 
     /** Returns whether the open reservations may be resumed. The caller then does so. */
     boolean startOperations() {
-        operationsStarted |= !gate.isClosed() && !recovery.isCollecting();
+        operationsStarted |= !gate.isClosed() && recovery.getPhase() != RecoveryPhase.COLLECTING;
         return operationsStarted;
     }
 
-    /** Returns whether the state is complete, so that the domain may act on its own initiative. */
-    public boolean isOperating() {
-        return operationsStarted && !recovery.isSuspended();
-    }
-
-    /** Returns whether no neighbour can return a reservation that this domain lacks. */
-    public boolean isComplete() {
-        return isOperating() && !recovery.isActive();
+    /** Returns false for every {@code phase} until the open reservations are resumed. */
+    public boolean hasReached(RecoveryPhase phase) {
+        return operationsStarted && !recovery.getPhase().precedes(phase);
     }
 
     public StartupGate getGate() {
@@ -51,56 +46,23 @@ public final class CallGuard {
         }
     }
 
-    /** @throws InvalidInputException while the domain may lack the reservation that a customer asks about */
-    public void checkRecovered() {
-        if (recovery.isRecovering() || recovery.hasLostConfig()) {
+    /** @throws InvalidInputException before {@code minPhase} */
+    public void checkPhase(RecoveryPhase minPhase) {
+        if (!hasReached(minPhase)) {
             throw createSuspensionError();
         }
     }
 
-    /** @throws InvalidInputException while the domain is suspended */
-    public void checkAdmitting() {
-        if (recovery.isSuspended()) {
-            throw createSuspensionError();
+    /** @throws InvalidInputException if the request is not decided here: before {@code minPhase}, or while its outcome may return */
+    public void checkRequest(String customer, String requestId, RecoveryPhase minPhase) {
+        if (hasReached(RecoveryPhase.COMPLETE)) {
+            return;
         }
-    }
-
-    /** As {@link #isOperating}, but also true if only conflicts remain. A termination may be what resolves one. */
-    public boolean hasCollected() {
-        return operationsStarted && !recovery.isCollecting();
-    }
-
-    /** As {@link #checkAdmitting}, but passes once the neighbours have sent everything. */
-    public void checkCollected() {
-        if (recovery.isSuspended() && !hasCollected()) {
-            throw createSuspensionError();
-        }
-    }
-
-    /** As {@link #checkRecovered}, but a call about a decided request passes once the neighbours have sent everything. */
-    public void checkReservation(String customer, String requestId) {
-        if (recovery.isActive()) {
-            checkDecided(customer, requestId, recovery.isRecovering());
-        }
-    }
-
-    /** As {@link #checkAdmitting}, with the same exception as {@link #checkReservation}. */
-    public void checkRequest(String customer, String requestId) {
-        if (recovery.isActive()) {
-            checkDecided(customer, requestId, recovery.isSuspended());
-        }
-    }
-
-    private void checkDecided(String customer, String requestId, boolean suspended) {
-        checkConfigCurrent();
-        checkCollected();
         Reservation reservation = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
         if (reservation != null && reservation.getPhase() != Reservation.Phase.UNDECIDED) {
             return;
         }
-        if (suspended) {
-            throw createSuspensionError();
-        }
+        checkPhase(minPhase);
         if (reservation == null ? recovery.isDeferred(customer, requestId) : mayBeRecovered(reservation)) {
             throw new InvalidInputException(
                     Reply.Kind.UNAVAILABLE,
@@ -111,8 +73,7 @@ public final class CallGuard {
 
     /** Returns whether a neighbour may yet return a commit of {@code undecided}, or of a member of its group. */
     boolean mayBeRecovered(Reservation undecided) {
-        return recovery.isActive()
-                && undecided.getArrivalMs() <= state.getHeaderView().getIncarnation()
+        return undecided.getArrivalMs() <= state.getHeaderView().getIncarnation()
                 && !recovery.listPendingNeighbours().isEmpty();
     }
 
@@ -124,7 +85,7 @@ public final class CallGuard {
         return state.getDomainId()
                 + (gate.isClosed()
                         ? " has restarted, and serves nothing until a neighbour vouches for its data or its operator runs `carrier resume`"
-                        : recovery.isRecovering()
+                        : recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
                                 ? " admits nothing until it has recovered lost data (suspended-after-restore)"
                                 : " has recovered lost data, and admits nothing until its operator runs `carrier resume` (suspended-after-restore)");
     }

@@ -72,7 +72,7 @@ final class DomainRecovery {
         }
     }
 
-    boolean isActive() {
+    private boolean isActive() {
         return state.getHeaderView().hasRecovery();
     }
 
@@ -85,19 +85,13 @@ final class DomainRecovery {
         return isSuspended() && getState().getLostConfigVersion() > 0;
     }
 
-    /** Returns whether the domain is suspended and has not recovered from every neighbour. */
-    boolean isRecovering() {
-        return isSuspended() && !listPendingNeighbours().isEmpty();
-    }
-
-    /** As {@link #isRecovering}, but false if only conflicts remain. A customer's release may be what resolves one. */
-    boolean isCollecting() {
-        return isSuspended() && !hasCollectedAll();
-    }
-
-    /** Returns whether every record of every neighbour is adopted, or is a conflict. */
-    boolean hasCollectedAll() {
-        return areScansComplete() && deferred.isSettled();
+    RecoveryPhase getPhase() {
+        if (!isSuspended()) {
+            return isActive() ? RecoveryPhase.ADMITTING : RecoveryPhase.COMPLETE;
+        } else if (!areScansComplete() || !deferred.isSettled()) {
+            return RecoveryPhase.COLLECTING;
+        }
+        return listPendingNeighbours().isEmpty() ? RecoveryPhase.RECOVERED : RecoveryPhase.COLLECTED;
     }
 
     boolean isDeferred(String customer, String requestId) {
@@ -177,7 +171,7 @@ final class DomainRecovery {
         List<String> pending = listPendingNeighbours();
         if (force) {
             pending.forEach(neighbourId -> discardUnverifiedRecords(neighbourId, actor));
-        } else if (isRecovering()) {
+        } else if (isSuspended() && !pending.isEmpty()) {
             throw new InvalidInputException(
                     Reply.Kind.CONFLICT,
                     "force",
@@ -194,7 +188,8 @@ final class DomainRecovery {
 
     RecoveryReport createReport() {
         // Until the scans end, a later record may be the release that frees capacity.
-        List<Conflict> conflicts = isCollecting() ? List.of() : deferred.listConflicts(areScansComplete());
+        List<Conflict> conflicts =
+                getPhase() == RecoveryPhase.COLLECTING ? List.of() : deferred.listConflicts(areScansComplete());
         Map<String, NeighbourState> neighbours = new TreeMap<>();
         getNeighbours()
                 .forEach(id -> neighbours.put(id, isPending(id) ? getScan(id).getState() : NeighbourState.RECOVERED));
@@ -286,7 +281,7 @@ final class DomainRecovery {
                         "recovery_completed",
                         "",
                         "recovered_count=" + state.getHeader().getRecoveredCount());
-            } else if (isSuspended() && hasCollectedAll()) {
+            } else if (isSuspended() && getPhase() != RecoveryPhase.COLLECTING) {
                 appendState(getState().toBuilder().clearSuspended());
                 environment.logEvent("admission_resumed", "", "except on the links of conflicts");
             }

@@ -68,7 +68,8 @@ final class RecoverySignalFilter implements SignalFilter {
             case HELD, REFUSED -> !active && interceptVote(local, signal.toMessage());
             // The scan may bring the time at which the lost state has released, or a replacement that adds to the
             // credit.
-            case RELEASE -> recovery.isCollecting() || recovery.awaitsFirstScan(local.getUpstreamDomain());
+            case RELEASE ->
+                recovery.getPhase() == RecoveryPhase.COLLECTING || recovery.awaitsFirstScan(local.getUpstreamDomain());
             default -> false;
         };
     }
@@ -155,8 +156,7 @@ final class RecoverySignalFilter implements SignalFilter {
                 firstInquiryTimesMs.remove(neighbourId);
             }
             // The traces of a neighbour's inquiries bring the commits that only a later domain has.
-            found |= isEarlyInquiry(neighbourId)
-                    || (awaited && siblings.mayHaveSibling(neighbourId, local, receipt.getGroup()));
+            found |= isEarlyInquiry(neighbourId) || (awaited && siblings.mayHaveSibling(neighbourId, local, receipt));
         }
         return found;
     }

@@ -52,7 +52,7 @@ final class RollbackDetector {
 
     void sendEvidence(String neighbourId) {
         Evidence.Builder evidence = Evidence.newBuilder()
-                .setIncomplete(recovery.isCollecting())
+                .setIncomplete(recovery.getPhase() == RecoveryPhase.COLLECTING)
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = MAX_EVIDENCE_BYTES;
         for (AttemptRecord attemptRecord : state.getRecentAttemptRecords().listAttemptRecords(neighbourId)) {

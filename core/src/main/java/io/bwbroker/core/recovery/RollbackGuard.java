@@ -123,7 +123,7 @@ public final class RollbackGuard implements SignalFilter {
         positions.startEpoch(environment.getDomainTimeMs());
         recovery.assignIncarnation();
         gate.setClosed(!verified
-                && !recovery.isRecovering()
+                && !recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
                 && !recovery.getNeighbours().isEmpty());
         resumeReservations();
     }
@@ -205,9 +205,8 @@ public final class RollbackGuard implements SignalFilter {
     private List<Object> describeProgress() {
         return List.of(
                 state.getHeader().getRecoveredCount(),
-                recovery.hasCollectedAll(),
-                recovery.listPendingNeighbours().isEmpty(),
-                recovery.isSuspended());
+                recovery.getPhase(),
+                recovery.listPendingNeighbours().isEmpty());
     }
 
     private void resumeReservations() {

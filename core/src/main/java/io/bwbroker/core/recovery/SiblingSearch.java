@@ -1,30 +1,34 @@
 package io.bwbroker.core.recovery;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BorderMessage;
-import io.bwbroker.proto.GroupReceipt;
+import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.SiblingAnswer;
 import io.bwbroker.proto.SiblingQuery;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks a lost group's committed members up in a neighbour's index, so that the holds of the others need not wait for a scan of
- * any length. Without an answer the scan decides.
+ * any length. A neighbour that runs afa51d9 does not answer, and then the scan decides.
  */
 final class SiblingSearch {
     private static final int MAX_PENDING_READ_COUNT = 256;
 
-    private record Question(String neighbourId, SiblingQuery query) {}
+    private record Key(String neighbourId, int term, long firstSequence) {}
+
+    /** {@code query} is null once the neighbour has returned a member, or has none. */
+    private record Search(ByteString groupKey, @Nullable SiblingQuery query) {}
 
     private final StoreReader reader;
     private final BorderChannel channel;
     private final BorderRecords records;
     private final RecoveredGroups groups;
-    /** False once the neighbour has denied it. */
-    private final Map<Question, Boolean> possibleByQuestion = new HashMap<>();
-
+    private final Map<Key, Search> searches = new HashMap<>();
     private int pendingReadCount;
 
     SiblingSearch(StoreReader reader, BorderChannel channel, BorderRecords records, RecoveredGroups groups) {
@@ -34,52 +38,77 @@ final class SiblingSearch {
         this.groups = groups;
     }
 
-    /** Returns false if {@code neighbourId} has committed no sibling of {@code held}. Until that is known, each call asks. */
-    boolean mayHaveSibling(String neighbourId, LocalAttempt held, GroupReceipt receipt) {
-        if (receipt.getFirstSequence() == 0) {
-            return true;
-        }
-        SiblingQuery query = SiblingQuery.newBuilder()
-                .setTerm(held.attempt().getTerm())
-                .setFirstSequence(receipt.getFirstSequence())
-                .setArrivalMs(held.attempt().getArrivalMs())
-                .build();
-        boolean possible = possibleByQuestion.computeIfAbsent(new Question(neighbourId, query), _ -> true);
-        if (possible) {
-            channel.sendMessage(neighbourId, BorderMessage.newBuilder().setSiblingQuery(query));
-        }
-        return possible;
+    /** Returns whether {@code neighbourId} may yet return the decision of the group of {@code held}. If so, it repeats the query. */
+    boolean mayHaveSibling(String neighbourId, LocalAttempt held, CommitReceipt receipt) {
+        Key key = new Key(
+                neighbourId, held.attempt().getTerm(), receipt.getGroup().getFirstSequence());
+        return key.firstSequence == 0
+                || sendQuery(
+                        neighbourId,
+                        searches.computeIfAbsent(
+                                key,
+                                _ -> new Search(
+                                        createGroupKey(held, receipt),
+                                        SiblingQuery.newBuilder()
+                                                .setTerm(key.term)
+                                                .setFirstSequence(key.firstSequence)
+                                                .setMinSequence(key.firstSequence)
+                                                .setArrivalMs(held.attempt().getArrivalMs())
+                                                .build())));
     }
 
     void onQuery(String originId, SiblingQuery query) {
-        if (pendingReadCount == MAX_PENDING_READ_COUNT || query.getFirstSequence() < 0) {
+        if (pendingReadCount == MAX_PENDING_READ_COUNT || query.getMinSequence() < 0) {
             return;
         }
         pendingReadCount++;
         reader.readHistory(
                 history -> history.findCommitByArrival(
-                        originId, query.getTerm(), query.getFirstSequence(), query.getArrivalMs()),
-                attemptRecord -> {
+                        originId, query.getTerm(), query.getMinSequence(), query.getArrivalMs()),
+                result -> {
                     pendingReadCount--;
-                    attemptRecord.ifPresent(found -> {
-                        SiblingAnswer.Builder answer =
-                                SiblingAnswer.newBuilder().setQuery(query);
-                        if (found.hasHold()) {
-                            answer.setRecord(records.createRecord(found, originId));
-                        }
-                        channel.sendMessage(originId, BorderMessage.newBuilder().setSiblingAnswer(answer));
-                    });
+                    SiblingAnswer.Builder answer =
+                            SiblingAnswer.newBuilder().setQuery(query).setNextSequence(result.nextSequence());
+                    if (result.commit() != null) {
+                        answer.setRecord(records.createRecord(result.commit(), originId));
+                    }
+                    channel.sendMessage(originId, BorderMessage.newBuilder().setSiblingAnswer(answer));
                 });
     }
 
+    /** The receipt of any one member has the whole decision. */
     void onAnswer(String neighbourId, SiblingAnswer answer) {
-        VerifiedRecord record = records.verifyRecord(answer.getRecord(), neighbourId);
-        if (!answer.hasRecord()) {
-            possibleByQuestion.replace(new Question(neighbourId, answer.getQuery()), false);
-        } else if (record != null
-                && record.receipt().hasGroup()
-                && reader.log().findAttemptRecord(record.local().key()) == null) {
-            groups.recordMember(record);
+        SiblingQuery query = answer.getQuery();
+        Key key = new Key(neighbourId, query.getTerm(), query.getFirstSequence());
+        Search search = searches.get(key);
+        if (search == null || !query.equals(search.query)) {
+            return;
         }
+        VerifiedRecord record = records.verifyRecord(answer.getRecord(), neighbourId);
+        SiblingQuery nextQuery = null;
+        if (record != null && createGroupKey(record.local(), record.receipt()).equals(search.groupKey)) {
+            if (reader.log().findAttemptRecord(record.local().key()) == null) {
+                groups.recordMember(record);
+            }
+        } else if (answer.getNextSequence() > query.getMinSequence()) {
+            nextQuery =
+                    query.toBuilder().setMinSequence(answer.getNextSequence()).build();
+        }
+        Search continued = new Search(search.groupKey, nextQuery);
+        searches.put(key, continued);
+        sendQuery(neighbourId, continued);
+    }
+
+    /** Returns false if {@code search} has ended. */
+    private boolean sendQuery(String neighbourId, Search search) {
+        if (search.query != null) {
+            channel.sendMessage(neighbourId, BorderMessage.newBuilder().setSiblingQuery(search.query));
+        }
+        return search.query != null;
+    }
+
+    private static ByteString createGroupKey(LocalAttempt local, CommitReceipt receipt) {
+        return StoreKeys.createGroupKey(
+                local.attempt().getCustomer(), receipt.getReservation().getGroupId());
     }
 }

@@ -15,6 +15,7 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +57,7 @@ class GroupRestoreTest {
         assertThat(reserveGroup().getValue()).isEqualTo(group);
     }
 
-    /** No scan ends. If {@code commitsWest}, d0 has committed its member. */
+    /** If {@code commitsWest}, d0 has committed its member. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void resolvesHoldsBeforeScansEnd(boolean commitsWest) {
@@ -68,35 +69,75 @@ class GroupRestoreTest {
                 .setInterceptor(envelope -> envelope.matches("d1", "d2", Signal.Type.COMMIT)
                         || (!commitsWest && envelope.matches("d1", "d0", Signal.Type.COMMIT)));
         reserveGroup();
-        scenario.restore("d1", snapshot);
-        scenario.deliverAllSignals();
-        Signal strayPage = Signal.newBuilder()
-                .setBorderMessage(BorderMessage.newBuilder()
-                        .setScanPage(ScanPage.getDefaultInstance())
-                        .build()
-                        .toByteString())
-                .build();
-        scenario.federation
-                .getNetwork()
-                .setBorderRewriter(
-                        envelope -> envelope.parseBorderMessage().getScanPage().getLast()
-                                ? new Envelope(envelope.from(), envelope.to(), strayPage)
-                                : envelope);
-
-        scenario.start("d1");
-        scenario.runForMs(10_000);
-
-        assertThat(scenario.getCounts("d1").getChargeCount()).isZero();
-        assertThat(scenario.federation.listDomains())
-                .allMatch(domain -> domain.getLeader()
-                        .getBroker()
-                        .getLocalView()
-                        .listHolds()
-                        .isEmpty());
-        assertThat(scenario.getCounts("d3").getChargeCount()).isEqualTo(commitsWest ? 1 : 0);
-        scenario.federation.getNetwork().setBorderRewriter(envelope -> envelope);
+        assertHoldsEndWithoutScans(snapshot, commitsWest ? 1 : 0);
         scenario.startAndResume("d1");
         scenario.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void resolvesHoldsBesideRequestsWithTheSameArrivalTime(boolean commitsWest) {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        dropCommit(commitsWest ? new String[] {"east"} : new String[] {"east", "west"});
+        ClientCall<GroupStatus> group = scenario.checker.reserveGroup("d1", "group", requests);
+        scenario.checker.reserve("d1", "plain-west", createRequest("d0", 1_000));
+        scenario.checker.reserve("d1", "plain-east", createRequest("d2", 1_000));
+        scenario.await(group);
+        assertHoldsEndWithoutScans(snapshot, commitsWest ? 1 : 0);
+        scenario.startAndResume("d1");
+        scenario.finish();
+    }
+
+    /** The group gives way to an older hold, and the {@code ABORT} of its first attempt to d0 is lost. */
+    @Test
+    void abortsEarlierAttemptOfCommittedGroup() {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("d1", "d0", Signal.Type.ABORT)
+                        || (envelope.signal().getType() == Signal.Type.HELD
+                                && Envelope.parseAttempt(envelope.signal().getAttempt())
+                                        .getRequestId()
+                                        .equals("older")));
+        scenario.checker.reserve("d2", "older", Scenario.createRequest("d2", "d3", 20_000));
+        scenario.runForMs(3_000);
+        assertThat(reserveGroup().getValue().getReservations(0).getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.federation
+                        .getDomain("d0")
+                        .getLeader()
+                        .getBroker()
+                        .getLocalView()
+                        .listHolds())
+                .isNotEmpty();
+        assertHoldsEndWithoutScans(snapshot, 1);
+        scenario.startAndResume("d1");
+        scenario.finish();
+    }
+
+    @Test
+    void resolvesHoldsBeforeManyLaterCommits() {
+        requests.put("west", createRequest("d0", 8_000));
+        requests.put("east", createRequest("d3", 8_000));
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        dropCommit("east", "west");
+        reserveGroup();
+        for (int index = 0; index < 21_000; index++) {
+            ClientCall<Reservation> call = scenario.checker.reserve(
+                    "d1",
+                    "r" + index,
+                    createRequest("d0", 1).toBuilder()
+                            .setStartS(FeedScenario.START_S + index % 2 * 3_600)
+                            .build());
+            if (index % 100 == 99) {
+                scenario.await(call);
+            }
+        }
+        assertThat(scenario.getCounts("d0").getChargeCount()).isGreaterThan(20_000);
+        assertHoldsEndWithoutScans(snapshot, 0);
     }
 
     /** Only d0 has a record of the decision. */
@@ -185,6 +226,37 @@ class GroupRestoreTest {
         assertThat(scenario.getCounts("d3").getChargeCount()).isOne();
     }
 
+    /** Restores d1, and lets no scan end for 10 s. {@code expectedEastCount} is the number of charges in d3. */
+    private void assertHoldsEndWithoutScans(Snapshot snapshot, int expectedEastCount) {
+        scenario.restore("d1", snapshot);
+        scenario.deliverAllSignals();
+        Signal strayPage = Signal.newBuilder()
+                .setBorderMessage(BorderMessage.newBuilder()
+                        .setScanPage(ScanPage.getDefaultInstance())
+                        .build()
+                        .toByteString())
+                .build();
+        scenario.federation
+                .getNetwork()
+                .setBorderRewriter(
+                        envelope -> envelope.parseBorderMessage().getScanPage().getPageIndex() > 0
+                                ? new Envelope(envelope.from(), envelope.to(), strayPage)
+                                : envelope);
+
+        scenario.start("d1");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getCounts("d1").getChargeCount()).isZero();
+        assertThat(scenario.federation.listDomains())
+                .allMatch(domain -> domain.getLeader()
+                        .getBroker()
+                        .getLocalView()
+                        .listHolds()
+                        .isEmpty());
+        assertThat(scenario.getCounts("d3").getChargeCount()).isEqualTo(expectedEastCount);
+        scenario.federation.getNetwork().setBorderRewriter(envelope -> envelope);
+    }
+
     private void loseState(Snapshot snapshot, boolean restored) {
         if (restored) {
             scenario.restore("d1", snapshot);
@@ -195,13 +267,14 @@ class GroupRestoreTest {
         scenario.startAndResume("d1");
     }
 
-    private void dropCommit(String requestId) {
+    private void dropCommit(String... requestIds) {
         scenario.federation
                 .getNetwork()
                 .setInterceptor(envelope -> envelope.signal().getType() == Signal.Type.COMMIT
-                        && Envelope.parseAttempt(envelope.signal().getAttempt())
-                                .getRequestId()
-                                .equals(requestId));
+                        && List.of(requestIds)
+                                .contains(
+                                        Envelope.parseAttempt(envelope.signal().getAttempt())
+                                                .getRequestId()));
     }
 
     private ClientCall<GroupStatus> reserveGroup() {

@@ -22,8 +22,8 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Termination;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -130,32 +130,33 @@ public record History(KeyValueView view) {
         return new CommitReader(view).findAttemptRecord(attempt);
     }
 
-    /**
-     * Returns a commit that came directly from {@code originId}, in {@code term}, from {@code firstSequence} on and with {@code arrivalMs}.
-     * The attempt record is the default instance if there is none, and absent if there are too many attempts to tell.
-     */
-    public Optional<AttemptRecord> findCommitByArrival(String originId, int term, long firstSequence, long arrivalMs) {
-        BlockReader blocks = new BlockReader(view);
-        AttemptRecord.Builder found = AttemptRecord.newBuilder();
-        int[] rowCount = {0};
+    /** One step of a search by sequence. {@code nextSequence} is where it continues, or 0 at its end. */
+    public record CommitSearchStep(@Nullable AttemptRecord commit, long nextSequence) {}
+
+    /** Searches for the first commit from {@code minSequence} on that came directly from {@code originId}, in {@code term} and with {@code arrivalMs}. */
+    public CommitSearchStep findCommitByArrival(String originId, int term, long minSequence, long arrivalMs) {
+        // The rows of a bucket are in the order of their commits.
+        List<long[]> rows = new ArrayList<>();
         boolean exhausted = view.scanAll(
-                Index.ATTEMPTS.createKey(originId, term, firstSequence),
+                Index.ATTEMPTS.createKey(originId, term, minSequence),
                 Index.ATTEMPTS.createKey(originId, term, Long.MAX_VALUE),
                 IndexBucket.parser(),
-                bucket -> Index.ATTEMPTS.scanBucket(bucket.getRows(), row -> {
-                    if (row[Index.SEQ] < firstSequence) {
-                        return true;
-                    }
-                    ByteString record = blocks.readFrame(row[Index.POSITION]);
-                    LoggedHold hold = RecordCodec.decodeHoldRecord(record);
-                    if (hold.getAttempt().getArrivalMs() == arrivalMs
-                            && hold.getUpstreamDomain().equals(originId)) {
-                        found.mergeFrom(
-                                Projections.decodeAttemptRecord(record, blocks.readFrame(row[Index.COMMIT_POSITION])));
-                    }
-                    return !found.hasHold() && ++rowCount[0] < MAX_SEARCHED_ATTEMPT_COUNT;
-                }));
-        return exhausted || found.hasHold() ? Optional.of(found.build()) : Optional.empty();
+                bucket -> Index.ATTEMPTS.scanBucket(
+                                bucket.getRows(), row -> row[Index.SEQ] < minSequence || rows.add(row.clone()))
+                        && rows.size() < MAX_SEARCHED_ATTEMPT_COUNT);
+        rows.sort(Comparator.comparingLong(row -> row[Index.SEQ]));
+        BlockReader blocks = new BlockReader(view);
+        for (long[] row : rows) {
+            ByteString record = blocks.readFrame(row[Index.POSITION]);
+            LoggedHold hold = RecordCodec.decodeHoldRecord(record);
+            if (hold.getAttempt().getArrivalMs() == arrivalMs
+                    && hold.getUpstreamDomain().equals(originId)) {
+                return new CommitSearchStep(
+                        Projections.decodeAttemptRecord(record, blocks.readFrame(row[Index.COMMIT_POSITION])),
+                        row[Index.SEQ] + 1);
+            }
+        }
+        return new CommitSearchStep(null, exhausted ? 0 : rows.getLast()[Index.SEQ] + 1);
     }
 
     /** Returns the unresolved holds. */

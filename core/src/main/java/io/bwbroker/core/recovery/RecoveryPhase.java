@@ -1,0 +1,19 @@
+package io.bwbroker.core.recovery;
+
+/** How much of its data a domain has. Each phase permits every call that an earlier one does. */
+public enum RecoveryPhase {
+    /** Suspended, and a neighbour may still send records. */
+    COLLECTING,
+    /** Suspended, and only conflicts are missing. A release or a termination may be what resolves one. */
+    COLLECTED,
+    /** Suspended, and no record is missing. */
+    RECOVERED,
+    /** Admitting, although a neighbour may still return a record. */
+    ADMITTING,
+    /** No recovery is active. */
+    COMPLETE;
+
+    boolean precedes(RecoveryPhase other) {
+        return compareTo(other) < 0;
+    }
+}
