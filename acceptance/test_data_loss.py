@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from signal import SIGKILL
+from threading import Event
 
 from acceptance.api import Response
 from acceptance.case import create_request_id
@@ -25,8 +26,10 @@ TOPOLOGY = create_topology(
 
 
 class DataLossTestCase(unittest.TestCase):
+    topology = TOPOLOGY
+
     def setUp(self) -> None:
-        self.cluster = Cluster(TOPOLOGY)
+        self.cluster = Cluster(self.topology)
         self.addCleanup(self.cluster.close)
         self.cluster.start_nodes()
         self.origin = self.cluster.domains["a"]
@@ -124,6 +127,44 @@ class RollbackTest(DataLossTestCase):
         self.assertEqual(self.put_until_final("elsewhere").status, 201)
         self.assertEqual(self.origin.call_until_final("DELETE", "oversold").status, 200)
         self.assertEqual(self.put_until_final("lost", source="small-a").body, lost)
+
+
+class SkewedSnapshotTest(DataLossTestCase):
+    topology = create_topology(
+        [create_domain("a", 3, 1000, 1000), create_domain("c", 1, 1000, 1000)],
+        [create_link("a-c", "a", "c", "c", 100_000)],
+    )
+
+    def test_domain_recovers_from_copies_taken_in_turn_under_load(self) -> None:
+        responses: dict[str, Response] = {}
+        load_stopped = Event()
+
+        def generate_load() -> None:
+            while not load_stopped.is_set():
+                request_id = create_request_id()
+                responses[request_id] = self.put_until_final(request_id, mbps=1)
+
+        with ThreadPoolExecutor() as executor, ExitStack() as cleanup:
+            cleanup.callback(load_stopped.set)
+            load = executor.submit(generate_load)
+            for node in self.cluster.list_nodes("a"):
+                with pause_nodes([node]):
+                    shutil.copytree(node.data_directory, self.cluster.work_directory / node.id)
+                # Longer than progressWriteIntervalMs, so that the next copy shows that this one is old.
+                time.sleep(1.5)
+        load.result()
+        with self.stop_domains("a"):
+            for node in self.cluster.list_nodes("a"):
+                node.replace_data(self.cluster.work_directory / node.id)
+        self.cluster.wait_until_ready()
+        self.wait_for_state("a", "serving")
+
+        confirmed = {request_id: response for request_id, response in responses.items() if response.status == 201}
+        self.assertTrue(confirmed)
+        self.assertEqual(len(self.origin.read_listing("charges")), len(confirmed))
+        for request_id, response in confirmed.items():
+            self.assertEqual(self.put_until_final(request_id, mbps=1).body, response.body)
+        self.assertEqual(len(self.cluster.domains["c"].read_listing("charges")), len(confirmed))
 
 
 class RestoreEffectsTest(DataLossTestCase):

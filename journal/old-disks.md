@@ -67,3 +67,19 @@ and lets it overrule a change time when it is known to be exact: it carries the 
 
 The first design ignored the marker's times altogether in that case. It would have accepted `cp -r` of an old copy of both the data and the progress file into place, so the marker's modification time is checked too.
 An altered progress file cannot be told from one that `cp -a` put back, and remains evidence. On real processes, both tools after SIGKILL and after SIGTERM left `afa51d9` without a leader in four of four cases, and this code in none.
+
+## Snapshots of different moments
+
+All three disks of a domain were rolled back to snapshots that had been taken a fraction of a second apart (independent-check.md). The last snapshot recorded more of the other two than they held, so both counted
+as lost, and nobody was elected. A peer's record now makes a disk unverified, as local evidence does. Only an empty or damaged disk is lost. `SkewedSnapshotTest` uses 2 to 7 members, skews of up to 2 s
+and random orders of start. Its first two cases failed for 44 of 120 seeds each before the change, and for none of 1,800 after it. 1,800 seeds of each random fault test pass too. No model covers elections.
+
+The change had three consequences:
+
+- A node can now become unverified while it leads. It resigns unless it was elected unanimously, as a lost one did.
+- With two of three disks old, the third node can win without ever having restarted, and so served without waiting for a neighbour. That was already possible with local evidence alone. The replica now tells the broker
+  when a majority is resyncing, and the broker forgets which leaders it has followed.
+- An offline backup accepts a disk that a peer has shown to be old. It is an older backup, and its restore recovers from the neighbours like any other.
+
+We had expected a lasting leader for every order of start. That was wrong for seed 1483 of 1,800, in which reverted machines start seconds apart. Two nodes found no evidence, elected a leader and committed entries.
+The third then brought a later term, because its snapshot followed an election. Both sides had committed entries that the other lacked, and neither discards those, so the domain needs a restore. The test accepts that outcome.

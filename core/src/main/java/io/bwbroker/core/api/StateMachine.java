@@ -27,6 +27,9 @@ public interface StateMachine {
     /** Called when this node has caught up with a running leader of {@code term}. */
     default void onLeaderObserved(int term) {}
 
+    /** Called while a majority of the disks is lost or old. The next leader may then lack entries of the leaders observed so far. */
+    default void onRollbackSuspected() {}
+
     /** Discards all state that is not durable. Called before any entry of a later term is applied. */
     void onLeadershipLost();
 

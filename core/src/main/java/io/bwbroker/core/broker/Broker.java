@@ -94,7 +94,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     private SessionTable sessions = new SessionTable();
     private DomainState state;
     private @Nullable Leadership leadership;
-    /** The first term in which this process has led, or has followed a running leader. */
+    /** The first term in which this process has led, or has followed a running leader, since it last suspected a rollback. */
     private int firstLiveTerm = Integer.MAX_VALUE;
 
     /** {@code bootstrapConfig} is called only if this node becomes the first leader of the domain. */
@@ -152,6 +152,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onLeaderObserved(int term) {
         firstLiveTerm = Math.min(firstLiveTerm, term);
+    }
+
+    @Override
+    public void onRollbackSuspected() {
+        firstLiveTerm = Integer.MAX_VALUE;
     }
 
     /** Abandons everything in progress, as a failover does, because it may conflict with what the domain has lost. */

@@ -4,9 +4,9 @@ package io.bwbroker.raft.replica;
 enum DiskState {
     /** The disk holds everything that the member ever made durable. */
     COMPLETE,
-    /** The disk is empty, or is known to be older than it was. */
+    /** The disk was empty or damaged. The member does not vote. */
     LOST,
-    /** The disk may be an older copy. The member counts only in a {@link UnanimousElection}. */
+    /** The disk is, or may be, an older copy. The member counts only in a {@link UnanimousElection}. */
     UNVERIFIED;
 
     private static final DiskState[] VALUES = values();

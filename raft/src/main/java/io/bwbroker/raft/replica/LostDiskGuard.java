@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * itself ahead of its disk has lost data. Because it checks a message's records before the message's content, it
  * compares with a peer before it exchanges votes with that peer.
  *
- * <p>No peer need have such a record, so a member also checks its {@link RollbackEvidence} when it starts. Local evidence cannot
- * tell an old copy from a moved directory, so it makes the disk only {@link DiskState#UNVERIFIED}.
+ * <p>No peer need have such a record, so a member also checks its {@link RollbackEvidence} when it starts. Either finding makes the
+ * disk {@link DiskState#UNVERIFIED}, not lost: if the other disks are old too, this one may have the best log of the group.
  */
 final class LostDiskGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostDiskGuard.class);
@@ -72,7 +72,7 @@ final class LostDiskGuard {
 
         ByteBuffer guardState = metadata.readValue(GUARD_NAME);
         if (guardState == null) {
-            beginResync("the data directory is empty");
+            markLost("the data directory is empty");
         } else {
             state = DiskState.fromCode(guardState.get());
             records[environment.localIndex()] = Progress.readFrom(guardState);
@@ -107,13 +107,19 @@ final class LostDiskGuard {
                         + content.progress();
             }
         }
-        // In a smaller group every election is unanimous anyway.
-        if (evidence != null && state == DiskState.COMPLETE && excludesResyncingMembers()) {
+        if (evidence != null && records.length > 1) {
+            markUnverified(evidence);
+        }
+        rollbackEvidence.renew();
+    }
+
+    private void markUnverified(String evidence) {
+        checkHasPeer(evidence);
+        if (state == DiskState.COMPLETE) {
             LOGGER.warn("Waiting for a leader or for all members, because the data may be an old copy: {}", evidence);
             state = DiskState.UNVERIFIED;
             saveGuardState();
         }
-        rollbackEvidence.renew();
     }
 
     /** Marks the disk of a member of a new group as complete. */
@@ -121,7 +127,7 @@ final class LostDiskGuard {
         writeGuardState(metadata, DiskState.COMPLETE, Progress.INITIAL);
     }
 
-    /** Returns whether the disk was initialized and is not known to have lost data. */
+    /** Returns whether the disk was initialized and is not {@link DiskState#LOST}. */
     static boolean isDiskComplete(VersionedMetadata metadata) {
         ByteBuffer guardState = metadata.readValue(GUARD_NAME);
         return guardState != null && DiskState.fromCode(guardState.get()) != DiskState.LOST;
@@ -165,7 +171,7 @@ final class LostDiskGuard {
         }
         Progress recorded = senderRecords.get(environment.localIndex());
         if (local.isBehind(recorded)) {
-            beginResync("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
+            markUnverified("the disk holds " + local + ", but member " + senderIndex + " recorded " + recorded);
         }
     }
 
@@ -174,14 +180,18 @@ final class LostDiskGuard {
      *
      * @throws CorruptDataException if the group has no other member
      */
-    void beginResync(String cause) {
+    void markLost(String cause) {
+        checkHasPeer(cause);
+        LOGGER.warn("Resyncing after a lost disk: {}", cause);
+        state = DiskState.LOST;
+        saveGuardState();
+    }
+
+    private void checkHasPeer(String cause) {
         if (records.length == 1) {
             throw new CorruptDataException(
                     "replicated state is lost, and a single-node domain has no peer to copy it from: " + cause);
         }
-        LOGGER.warn("Resyncing after a lost disk: {}", cause);
-        state = DiskState.LOST;
-        saveGuardState();
     }
 
     /** Makes the local record independent of the log. Call it before the log is truncated. */

@@ -37,6 +37,7 @@ public final class RaftReplica implements Replica {
     private final EntryProposer proposer;
     private final FetchScheduler fetches;
     private final ElectionCoordinator elections;
+    private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
     private final DivergenceGuard divergence;
     private final Maintenance maintenance;
@@ -87,6 +88,7 @@ public final class RaftReplica implements Replica {
         HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
         elections =
                 new ElectionCoordinator(environment, clock, log, engine, links, guard, transfer, this::isStateUsable);
+        unanimousElection = new UnanimousElection(environment, engine, links, guard);
         ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
         exporter = new StoreExporter(environment, options, clock, storage.store(), applier, links);
@@ -104,7 +106,7 @@ public final class RaftReplica implements Replica {
                 links,
                 guard,
                 elections,
-                new UnanimousElection(environment, engine, links, guard),
+                unanimousElection,
                 transfer,
                 divergence,
                 healthMonitor,
@@ -131,7 +133,7 @@ public final class RaftReplica implements Replica {
         long endOffset = log.endOffset().offset();
         // A store that is behind the log's start is an interrupted import, which needs a peer but broke no promise.
         if (storeOffset > endOffset || (storeOffset < log.startOffset() && environment.memberCount() == 1)) {
-            guard.beginResync("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset() + ", "
+            guard.markLost("the store is at offset=" + storeOffset + ", outside the log [" + log.startOffset() + ", "
                     + endOffset + "]");
         }
     }
@@ -164,6 +166,7 @@ public final class RaftReplica implements Replica {
         clock.beginPoll(quorum.isFollower() || quorum.isLeader());
         long durableEndOffset = log.getDurableEndOffset();
         links.dispatchEvents();
+        unanimousElection.resignIfUnverified();
         sendRequests();
         long delayMs = elections.poll();
         fetches.submitAcknowledgements();
@@ -186,6 +189,9 @@ public final class RaftReplica implements Replica {
             guard.offerResyncOffset(applier.getPosition().offset());
         }
         guard.updateRollbackEvidence();
+        if (!status.ready() && unanimousElection.isMajorityResyncing()) {
+            stateMachine.onRollbackSuspected();
+        }
         if (!status.ready() || guard.isResyncing()) {
             maintenance.requestRun();
         }

@@ -80,6 +80,26 @@ final class UnanimousElection {
         return unanimousTerm == engine.getQuorum().epoch() && unanimousVoters.get(memberIndex);
     }
 
+    /** Ends a leadership that this member won with only a majority, before it learned that its disk is old. */
+    void resignIfUnverified() {
+        QuorumState quorum = engine.getQuorum();
+        if (guard.getState() == DiskState.UNVERIFIED && quorum.isLeader() && unanimousTerm != quorum.epoch()) {
+            engine.resignLeadership();
+        }
+    }
+
+    /** Returns whether so many disks are lost or unverified that even the best log may lack a committed entry. */
+    boolean isMajorityResyncing() {
+        int resyncingCount = guard.isResyncing() ? 1 : 0;
+        for (int index = 0; index < environment.memberCount(); index++) {
+            MessageHeader header = links.getLastHeader(index);
+            if (header != null && header.diskState() != DiskState.COMPLETE) {
+                resyncingCount++;
+            }
+        }
+        return resyncingCount > environment.memberCount() / 2;
+    }
+
     private boolean answersCurrentRound(int senderIndex, Response response) {
         RaftRequest.Outbound request = engine.getChannel().getPendingRequest(senderIndex);
         if (request == null

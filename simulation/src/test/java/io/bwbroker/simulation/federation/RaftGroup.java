@@ -78,6 +78,11 @@ public final class RaftGroup implements ReplicationGroup {
         domain.stopNode(nodeIndex);
     }
 
+    /** Replaces the disk of a stopped node with a current copy, which the node cannot tell from an old one. */
+    public void moveDisk(int nodeIndex) {
+        group.restoreDisk(nodeIndex, group.copyDisk(nodeIndex));
+    }
+
     /** Loses one disk at a time. An old disk is a copy from the previous start of the node. */
     @Override
     public void restart(int nodeIndex, Disk disk) {

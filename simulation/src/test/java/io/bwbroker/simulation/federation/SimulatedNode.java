@@ -128,6 +128,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     }
 
     @Override
+    public void onRollbackSuspected() {
+        broker.onRollbackSuspected();
+    }
+
+    @Override
     public void onLeadershipLost() {
         federation.trace("%s has lost leadership", this);
         leaderTerm = 0;

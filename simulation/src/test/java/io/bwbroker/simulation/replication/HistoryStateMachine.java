@@ -30,6 +30,12 @@ final class HistoryStateMachine implements StateMachine {
         void allowFork() {
             forkAllowed = true;
         }
+
+        /** Requires only the first {@code entryCount} entries to survive, and lets terms repeat. No member may be running. */
+        void rollBack(int entryCount) {
+            appliedValues.subList(entryCount, appliedValues.size()).clear();
+            termsWithLeader.clear();
+        }
     }
 
     private final History history;

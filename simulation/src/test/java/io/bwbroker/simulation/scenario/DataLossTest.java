@@ -23,6 +23,8 @@ import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.RaftGroup;
+import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.ArrayList;
@@ -97,6 +99,31 @@ class DataLossTest {
         assertThat(awaitListing().getReply()).isInstanceOf(Reply.Success.class);
         assertThat(reserve("east", "d2", 1_000).getValue()).isEqualTo(confirmed);
         scenario.finish();
+    }
+
+    @Test
+    void runningNodeWaitsForNeighbourIfTheOtherDisksWereCopied() {
+        RollbackScenario pair =
+                new RollbackScenario(FederationSpec.createChain(2, 3, RollbackScenario.CAPACITY_MBPS), RaftGroup::new);
+        pair.runForMs(2_000);
+        pair.stop("d0");
+        SimulatedDomain domain = pair.federation.getDomain("d1");
+        int runningIndex = domain.getLeader().getIndex();
+        List<Integer> copiedIndexes = List.of((runningIndex + 1) % 3, (runningIndex + 2) % 3);
+        copiedIndexes.forEach(domain::crash);
+        // The read's barrier gives the running node the best log, and it resigns before the others can copy that.
+        pair.checker.getRecovery("d1");
+        pair.runForMs(2_000);
+        copiedIndexes.forEach(((RaftGroup) domain.getGroup())::moveDisk);
+        copiedIndexes.forEach(index -> domain.restart(index, Disk.INTACT));
+        pair.runForMs(5_000);
+
+        assertThat(domain.getLeader().getIndex()).isEqualTo(runningIndex);
+        assertThat(pair.getRecovery("d1").state()).isEqualTo(State.AWAITING_NEIGHBOUR);
+
+        pair.start("d0");
+        pair.runForMs(5_000);
+        assertThat(pair.getRecovery("d1").state()).isEqualTo(State.SERVING);
     }
 
     @Test

@@ -15,9 +15,11 @@ import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
+import io.bwbroker.simulation.federation.ReplicationGroup;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A chain of domains with links of 20 Gbps, in which a test makes domains lose their state. */
@@ -33,10 +35,14 @@ final class RollbackScenario {
     }
 
     RollbackScenario(FederationSpec spec) {
+        this(spec, AbstractGroup::new);
+    }
+
+    RollbackScenario(FederationSpec spec, Function<SimulatedDomain, ReplicationGroup> groupFactory) {
         federation = new Federation(0, spec, BrokerOptions.DEFAULT, true);
         checker = new RecoveryChecker(federation);
         lastId = spec.listDomainIds().getLast();
-        federation.start(Conditions.createFaultless(1_000, 2_000), checker, AbstractGroup::new, Set.of());
+        federation.start(Conditions.createFaultless(1_000, 2_000), checker, groupFactory, Set.of());
     }
 
     ReservationRequest createRequest(long mbps) {
