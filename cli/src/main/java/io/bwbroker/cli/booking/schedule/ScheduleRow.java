@@ -8,12 +8,14 @@ import io.bwbroker.client.ReservationRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One feed of a schedule. {@code number} is its row in the file, counted from 1 with title and empty rows. */
@@ -34,8 +36,9 @@ record ScheduleRow(
     /** What the carriers sell. */
     static final List<String> SERVICE_COLUMNS = List.of("source", "destination", "gbps", "start", "end");
 
-    static final List<String> COLUMNS = List.of(
-            "source", "destination", "gbps", "start", "end", "backup", "max price", "reroute percent", "labels");
+    static final List<String> COLUMNS = Stream.concat(
+                    SERVICE_COLUMNS.stream(), Stream.of("backup", "max price", "reroute percent", "labels"))
+            .toList();
 
     static ScheduleRow of(Feed feed) {
         return new ScheduleRow(
@@ -108,11 +111,10 @@ record ScheduleRow(
     }
 
     boolean hasSameService(ScheduleRow other) {
-        return source.equals(other.source)
-                && destination.equals(other.destination)
-                && mbps == other.mbps
-                && start.equals(other.start)
-                && end.equals(other.end);
+        int count = SERVICE_COLUMNS.size();
+        return formatValues(ZoneOffset.UTC)
+                .subList(0, count)
+                .equals(other.formatValues(ZoneOffset.UTC).subList(0, count));
     }
 
     /** Formats the column, the value in {@code old} and the value in this row, for each column in which they differ. */
