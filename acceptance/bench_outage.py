@@ -145,7 +145,7 @@ class OutageBenchmark:
     def preload_federation(self) -> None:
         for manifest in json.loads((self.directory / "cluster.json").read_text())["domains"]:
             domain = self.domains[manifest["id"]] = DomainClient(manifest, [])
-            self.nodes += [Node(node, domain, self.directory) for node in manifest["nodes"]]
+            self.nodes += [Node(node, domain, self.directory, []) for node in manifest["nodes"]]
             self.customer_followers.append(FeedFollower(domain, "/v1/events"))
             self.operator_followers.append(FeedFollower(domain, "/v1/domain/events"))
         self.run_command("bench", "--preload", self.options.preload, "--rate", self.options.rate, "--duration", 2)

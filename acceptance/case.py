@@ -27,7 +27,6 @@ def assert_promises(cluster: Cluster) -> None:
     """Keeps the cluster's logs and data if the assertion fails."""
     cluster.keep_directory = True
     complete_record(cluster)
-    cluster.record.stopped_domain_ids.update(node.domain.id for node in cluster.nodes if node.was_signalled)
     violations = find_violations(cluster.record) + find_change_violations(cluster.record)
     assert not violations, "\n".join([f"{len(violations)} violations in {cluster.work_directory}", *violations[:10]])
     cluster.keep_directory = False

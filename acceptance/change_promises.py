@@ -8,6 +8,8 @@ from acceptance.promises import (
     collect_groups,
     find_answer_times,
     find_cancellation_times,
+    find_request_times,
+    find_send_times,
     get_related_id,
     list_by_outcome,
 )
@@ -17,16 +19,47 @@ from acceptance.topology import Json
 
 INHERITED_FIELDS = ("source", "destination", "mbps", "labels")
 BOOK_LABEL = "book.schedule"
+# A broker reports a neighbour as unreachable after this long without a session.
+FAILOVER_GRACE_S = 0.3
 
 
 def compute_duration_s(reservation: Json) -> int:
     return parse_time(reservation["end"]) - parse_time(reservation["start"])
 
 
+def list_domain_ids(reservation: Json) -> list[str]:
+    return [hop["domain"] for hop in reservation["hops"]]
+
+
+def may_be_unreachable(record: Record, domain_ids: list[str], from_s: float, until_s: float) -> bool:
+    """A path is unreachable from a fault of one of its domains until it has confirmed a later request.
+
+    An overloaded machine can make it unreachable again, so from then on a slow request on any path counts as a fault.
+    """
+    ends_s = [fault.end_s for fault in record.faults if fault.start_s < until_s and fault.domain_ids & {*domain_ids}]
+    if not ends_s:
+        return False
+    ends_s += [
+        call.received_s
+        for call in record.calls
+        if call.sent_s < until_s
+        and (
+            call.received_s - call.sent_s >= FAILOVER_GRACE_S
+            or (call.response or {}).get("refusal", {}).get("reason") == "unreachable"
+        )
+    ]
+    last_end_s = max(ends_s)
+    put_sent_s, confirmed_s = find_send_times(record, "PUT"), find_answer_times(record, "outcome", "confirmed")
+    return not any(
+        last_end_s < put_sent_s[other_id] and confirmed_s[other_id] < from_s and list_domain_ids(other) == domain_ids
+        for other_id, other in record.reservations.items()
+    )
+
+
 def check_winners(record: Record) -> Iterator[str]:
     """A reservation has at most one confirmed replacement, and is released and names it from the moment of that 201.
 
-    It may be releasing instead if one of its carriers was unreachable.
+    It may be releasing instead while one of its carriers is unreachable.
     """
     winners = defaultdict(list)
     for reservation in list_by_outcome(record, "confirmed"):
@@ -36,13 +69,16 @@ def check_winners(record: Record) -> Iterator[str]:
         if winners[old_id] != ([named_id] if named_id else []) or (named_id and old["state"] != "released"):
             yield f"{old_id} has replaced_by={named_id} and state={old.get('state')}, but winners={winners[old_id]}"
     confirmed_s = find_answer_times(record, "outcome", "confirmed")
+    requested_s = find_request_times(record)
     for call in record.calls:
         for winner_id in winners[call.reservation_id]:
             document = call.response or {}
             if "outcome" in document and call.sent_s > confirmed_s[winner_id]:
-                has_stopped = any(hop["domain"] in record.stopped_domain_ids for hop in document["hops"])
-                states = ("released", "releasing") if has_stopped else ("released",)
-                if document["state"] not in states or get_related_id(document, "replaced_by") != winner_id:
+                is_released = document["state"] == "released" or (
+                    document["state"] == "releasing"
+                    and may_be_unreachable(record, list_domain_ids(document), requested_s[winner_id], call.received_s)
+                )
+                if not is_released or get_related_id(document, "replaced_by") != winner_id:
                     yield f"{call.reservation_id} was not released after the confirmation of {winner_id}: {call}"
 
 

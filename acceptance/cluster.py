@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import ClassVar
 
 from acceptance.api import DomainClient
-from acceptance.record import Record
+from acceptance.record import Fault, Record, record_fault
 from acceptance.times import wait_until
 from acceptance.topology import Json, Topology
 
@@ -50,8 +50,8 @@ def reserve_port_block(resources: ExitStack) -> range:
 
 
 class Node:
-    def __init__(self, manifest: Json, domain: DomainClient, cluster_directory: Path) -> None:
-        self.was_signalled = False
+    def __init__(self, manifest: Json, domain: DomainClient, cluster_directory: Path, faults: list[Fault]) -> None:
+        self._faults = faults
         self.id: str = manifest["id"]
         self.host: str = manifest["host"]
         self.url: str = manifest["url"]
@@ -75,14 +75,14 @@ class Node:
         """Waits for the exit after SIGKILL and SIGTERM."""
         pid = self.find_pid()
         assert pid, f"node={self.id} is not running"
-        self.was_signalled = True
         descriptor = os.pidfd_open(pid)
         try:
-            signal.pidfd_send_signal(descriptor, signal_number)
-            if signal_number in (signal.SIGKILL, signal.SIGTERM):
-                assert select.select([descriptor], [], [], 60)[0], f"node={self.id} survived signal={signal_number}"
-                if self._child:
-                    self._child.wait()
+            with record_fault(self._faults, {self.domain.id}):
+                signal.pidfd_send_signal(descriptor, signal_number)
+                if signal_number in (signal.SIGKILL, signal.SIGTERM):
+                    assert select.select([descriptor], [], [], 60)[0], f"node={self.id} survived signal={signal_number}"
+                    if self._child:
+                        self._child.wait()
         finally:
             os.close(descriptor)
 
@@ -144,7 +144,7 @@ class Cluster:
             for manifest in json.loads(manifest_file.read_text())["domains"]:
                 domain = self.domains[manifest["id"]] = DomainClient(manifest, self.record.calls)
                 self.resources.callback(domain.close)
-                self.nodes += [Node(node, domain, self.directory) for node in manifest["nodes"]]
+                self.nodes += [Node(node, domain, self.directory, self.record.faults) for node in manifest["nodes"]]
         return result
 
     def start_nodes(self) -> None:

@@ -1,5 +1,6 @@
 """Checks a record against the promises about outages, terminations and event feeds."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -9,7 +10,7 @@ from acceptance.topology import Json, list_links
 
 # By domain ID and customer, which is empty for the operator's feed.
 Feeds = dict[tuple[str, str], list[Json]]
-# The events about a whole feed, which test_feeds.py checks.
+# The events about a whole feed.
 FEED_TYPES = ("restored", "unprotected", "protected", "revised")
 
 
@@ -77,6 +78,29 @@ def check_events(record: Record, feeds: Feeds) -> Iterator[str]:
                 expected = list_expected_types(reservation) if is_own else []
                 if [name for name in types if name != "impaired"] != expected or is_impaired != ("impaired" in types):
                     yield f"{reservation_id} has types={types}, expected {expected} with is_impaired={is_impaired}"
+
+
+def check_feed_events(record: Record, feeds: Feeds) -> Iterator[str]:
+    """The events of a feed report each change of its health and each revision once, and in order."""
+    types_by_feed = defaultdict(list)
+    for (domain_id, customer), events in feeds.items():
+        for event in events:
+            if event["type"] in ("impaired", *FEED_TYPES):
+                types_by_feed[f"{domain_id}/{customer}/{event['feed_id']}"].append(event["type"])
+    live_states = {
+        get_related_id(reservation, "feed_id"): reservation["state"]
+        for reservation in record.reservations.values()
+        if reservation.get("state") in LIVE_STATES
+    }
+    for feed_id in types_by_feed.keys() | record.expected_feed_events.keys():
+        if feed_id in record.expected_feed_events:
+            expected = "".join(f"{name} " for name in record.expected_feed_events[feed_id])
+        else:
+            # Any other feed has one reservation at a time, and no revision.
+            ending = {None: "(impaired )*", "impaired": "(impaired )+"}.get(live_states.get(feed_id), "")
+            expected = "((impaired )+restored )*" + ending
+        if not re.fullmatch(expected, "".join(f"{name} " for name in types_by_feed[feed_id])):
+            yield f"the feed {feed_id} has types={types_by_feed[feed_id]}, expected {expected}"
 
 
 def check_allocation_events(domain_id: str, reservation: Json, events: list[Json]) -> Iterator[str]:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from acceptance.cluster import Cluster, Node
+from acceptance.record import record_fault
 
 IS_AVAILABLE = os.geteuid() == 0 and shutil.which("nft") is not None
 SKIP_REASON = "a partition needs root and nft"
@@ -23,7 +24,6 @@ def partition_nodes(cluster: Cluster, senders: list[Node], receivers: list[Node]
 
     Other clusters on the machine use the same addresses, so each rule also matches this cluster's ports.
     """
-    cluster.record.stopped_domain_ids.update(node.domain.id for node in senders + receivers)
     table = f"bwbroker_acceptance_{uuid.uuid4().hex}"
     sides = ["{" + ", ".join(node.host for node in nodes) + "}" for nodes in (senders, receivers)]
     rules = [
@@ -33,6 +33,7 @@ def partition_nodes(cluster: Cluster, senders: list[Node], receivers: list[Node]
     ]
     script = f"table ip {table} {{\nchain input {{\ntype filter hook input priority 0\n{''.join(rules)}}}\n}}\n"
     with cluster.resources.enter_context(ExitStack()) as cleanup:
+        cleanup.enter_context(record_fault(cluster.record.faults, {node.domain.id for node in senders + receivers}))
         run_nft(script)
         cleanup.callback(run_nft, f"delete table ip {table}")
         yield

@@ -1,6 +1,9 @@
 """What was observed in one cluster. Fields that end in `_s` come from time.monotonic() unless stated otherwise."""
 
 import math
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -52,6 +55,15 @@ class Outage:
 
 
 @dataclass
+class Fault:
+    """A partition, or the delivery of a signal to a node. Its domains may stay unreachable after `end_s`."""
+
+    domain_ids: set[str]
+    start_s: float
+    end_s: float = math.inf
+
+
+@dataclass
 class Record:
     topology: Topology
     calls: list[RecordedCall] = field(default_factory=list)
@@ -59,8 +71,9 @@ class Record:
     outages: list[Outage] = field(default_factory=list)
     termination_sent_s: dict[str, float] = field(default_factory=dict)
     """By reservation ID."""
-    stopped_domain_ids: set[str] = field(default_factory=set)
-    """The domains that may have been unreachable."""
+    faults: list[Fault] = field(default_factory=list)
+    expected_feed_events: dict[str, list[str]] = field(default_factory=dict)
+    """For each feed of feed_workload.py, by the ID of its first reservation: the types of its events."""
     has_write_off: bool = False
     reachable_since_s: float = 0
     """When every domain had answered again after the last fault."""
@@ -70,6 +83,14 @@ class Record:
     """The final operator listings, by domain ID and listing name."""
     listing_epoch_s: float = 0
     """The wall clock after the final listings were read."""
+
+
+@contextmanager
+def record_fault(faults: list[Fault], domain_ids: set[str]) -> Iterator[None]:
+    fault = Fault(domain_ids, time.monotonic())
+    faults.append(fault)
+    yield
+    fault.end_s = time.monotonic()
 
 
 def is_in_progress(record: Record, reservation: Json) -> bool:

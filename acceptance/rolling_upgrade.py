@@ -12,6 +12,7 @@ from acceptance.case import FaultTestCase
 from acceptance.cluster import Node, run_command, signal_nodes
 from acceptance.disruption_promises import find_disruption_violations
 from acceptance.disruption_workload import DisruptionWorkload
+from acceptance.feed_workload import EXPENSIVE_ROUTE
 from acceptance.times import wait_until
 
 
@@ -46,7 +47,7 @@ class RollingUpgradeTest(FaultTestCase):
                 for nodes in zip(*orders):
                     self.upgrade_nodes(list(nodes))
                 self.workload.wait_for_confirmations(400)
-                self.workload.wait_for_reroute(test_change_faults.EXPENSIVE_ROUTE)
+                self.workload.wait_for_reroute(EXPENSIVE_ROUTE)
         self.assert_consistent_records()
 
     def test_all_nodes_killed_with_changes_in_flight(self) -> None:

@@ -10,7 +10,7 @@ from acceptance import change_promises, promises
 from acceptance.case import assert_promises
 from acceptance.cluster import Cluster
 from acceptance.observer import wait_until_reachable
-from acceptance.record import Outage
+from acceptance.record import Fault, Outage
 from acceptance.times import DAY_S, format_time
 from acceptance.topologies import PAIR
 
@@ -182,6 +182,17 @@ class FalsifiedChangeRecordTest(unittest.TestCase):
     def test_old_reservation_that_is_booked_after_the_confirmation(self):
         self.calls["old"].response["state"] = "scheduled"
         self.assert_violation(change_promises.check_winners, "was not released after")
+
+    def test_old_reservation_that_is_releasing_although_its_path_is_reachable(self):
+        self.calls["old"].response["state"] = "releasing"
+        for index, call in enumerate(self.record.calls):
+            call.sent_s, call.received_s = index, index + 0.01
+        winner_s = self.calls["winner"].sent_s
+        for faults in ([], [Fault({"b"}, -2, -1)], [Fault({"b"}, len(self.record.calls))], [Fault({"c"}, winner_s)]):
+            self.record.faults = faults
+            self.assert_violation(change_promises.check_winners, "was not released after")
+        self.record.faults = [Fault({"b"}, winner_s, winner_s)]
+        self.assertEqual(list(change_promises.check_winners(self.record)), [])
 
     def test_race_without_a_winner(self):
         self.documents["old"]["state"] = "scheduled"
