@@ -1167,7 +1167,7 @@ components:
             bandwidth. Racing extensions wait for each other, and get 503 after 5 s.
         diverse_from:
           type: string
-          description: "A request ID. Avoids the inter-domain links and transit domains of that reservation."
+          description: "A request ID. Avoids the inter-domain links and transit domains of that reservation. 400 after the DELETE of its feed."
         diverse_from_path:
           type: [array, "null"]
           items: {type: string}

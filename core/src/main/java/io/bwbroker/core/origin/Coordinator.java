@@ -97,7 +97,7 @@ public final class Coordinator implements OriginListener {
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
         this.localRoute = new Route(List.of(state.getDomainId()), List.of());
         this.resumer = new Resumer(this, reader);
-        this.feeds = new Feeds(state, reader, environment);
+        this.feeds = new Feeds(state, reader, clockGuard, environment);
         this.resolver = new RequestResolver(state, log, environment, feeds);
     }
 
@@ -158,10 +158,21 @@ public final class Coordinator implements OriginListener {
         resumer.resumeDecided(reservation);
         ByteString key = Reservations.createKey(reservation);
         Transaction.Member member = findMember(key);
-        Release release = releasesByKey.get(key);
         if (member != null && (member.mayBeConfirmed() || member.awaitsReleases())) {
             return member;
         }
+        Release release = findUncertainRelease(reservation);
+        return release == null && Reservations.wasConfirmed(reservation)
+                ? findUncertainRelease(feeds.findReplaced(reservation))
+                : release;
+    }
+
+    private @Nullable Release findUncertainRelease(@Nullable Reservation reservation) {
+        if (reservation == null) {
+            return null;
+        }
+        resumer.resumeDecided(reservation);
+        Release release = releasesByKey.get(Reservations.createKey(reservation));
         return release != null && release.mayBeReleased() ? release : null;
     }
 

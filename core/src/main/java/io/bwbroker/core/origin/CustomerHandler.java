@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -176,9 +177,16 @@ public final class CustomerHandler {
         if (named == null) {
             return false;
         }
-        Operation pending = Reservations.wasConfirmed(named)
-                ? coordinator.resumeRecoveredMembers(coordinator.getFeeds().getFeed(named))
-                : coordinator.findUncertainOperation(named);
+        FeedState feed =
+                Reservations.wasConfirmed(named) ? coordinator.getFeeds().getFeed(named) : null;
+        // The release of its last reservation does not wait for a change, so that may yet continue the feed.
+        if (feed != null
+                && feed.feed().getReleased()
+                && awaitOtherChange(customer, feed.feed().getFeedId(), call, retry)) {
+            return true;
+        }
+        Operation pending =
+                feed != null ? coordinator.resumeRecoveredMembers(feed) : coordinator.findUncertainOperation(named);
         if (pending != null) {
             pending.addListener(call, _ -> call.runHandler(retry));
         }
@@ -196,10 +204,15 @@ public final class CustomerHandler {
 
     private boolean awaitOtherChange(List<ByteString> changedKeys, PendingCall<?> call, Runnable retry) {
         for (ByteString changedKey : changedKeys) {
-            Operation other = findOperation(state.findUndecidedChange(changedKey));
+            ByteString otherKey = state.findUndecidedChange(changedKey);
+            Operation other = findOperation(otherKey);
             if (other != null) {
                 other.addListener(call, _ -> call.runHandler(retry));
                 return true;
+            }
+            if (otherKey != null) {
+                throw new InvalidInputException(
+                        Reply.Kind.UNAVAILABLE, "", "the outcome of another change of the feed is being recovered");
             }
         }
         return false;

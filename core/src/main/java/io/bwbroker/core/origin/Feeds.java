@@ -12,6 +12,7 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
@@ -22,6 +23,7 @@ import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupRelease;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +47,16 @@ final class Feeds {
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
+    private final ClockGuard clockGuard;
     private final BrokerEnvironment environment;
     private final FeedMigration migration;
     private Runnable watchListener = () -> {};
 
-    Feeds(DomainState state, StoreReader reader, BrokerEnvironment environment) {
+    Feeds(DomainState state, StoreReader reader, ClockGuard clockGuard, BrokerEnvironment environment) {
         this.state = state;
         this.log = reader.log();
         this.reader = reader;
+        this.clockGuard = clockGuard;
         this.environment = environment;
         this.migration = new FeedMigration(this, reader);
         if (!isIndexed()) {
@@ -95,12 +100,22 @@ final class Feeds {
                 .toList();
     }
 
-    /** Returns the arrival time of the stored members of {@code group}, or the present time if it has none. */
+    /** Returns the arrival time that the stored members and releases of {@code group} have, or the present time if there is none. */
     long getArrivalMs(Group group) {
-        return listReservations(group.getCustomer(), group.getRequestIdsList()).stream()
-                .mapToLong(Reservation::getArrivalMs)
+        return LongStream.concat(
+                        listReservations(group.getCustomer(), group.getRequestIdsList()).stream()
+                                .mapToLong(Reservation::getArrivalMs),
+                        listReleased(group).stream()
+                                .mapToLong(old -> old.getGroupRelease().getArrivalMs()))
                 .max()
                 .orElseGet(environment::getDomainTimeMs);
+    }
+
+    /** Returns what {@code group} has released without a replacement. It omits what a carrier has terminated first. */
+    List<Reservation> listReleased(Group group) {
+        return listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
+                .filter(Reservation::hasGroupRelease)
+                .toList();
     }
 
     /** Returns the feed of {@code member}, which was confirmed. */
@@ -159,10 +174,11 @@ final class Feeds {
                 getEditor.apply(member).putReservation(member);
             }
         }
+        long arrivalMs = getArrivalMs(group);
         for (String requestId : group.getReleasedRequestIdsList()) {
             Reservation old = findReservation(group.getCustomer(), requestId);
             if (old != null && Reservations.isBooked(old)) {
-                releasing.add(Release.begin(log, old, getNowS()).build());
+                releasing.add(beginRelease(old, group, arrivalMs));
                 if (group.getChangesCount() == 0) {
                     // A recovered group has no change that sets the intent.
                     getEditor.apply(old).addRelease(releasing.getLast());
@@ -174,7 +190,6 @@ final class Feeds {
         }
 
         Set<String> revisedIds = new HashSet<>();
-        long arrivalMs = getArrivalMs(group);
         for (FeedChange change : group.getChangesList()) {
             appendRevision(group, change);
             if (!change.getSuperseded()) {
@@ -267,7 +282,8 @@ final class Feeds {
 
     /** Returns a record that stores {@code feed}, its changed booked reservations, and an event with {@code cause} for a change of its health. */
     LogRecord.Builder createRecord(FeedState feed, Event cause) {
-        LogRecord.Builder record = LogRecord.newBuilder().setFeed(HealthReport.createRecord(feed, cause, getNowS()));
+        LogRecord.Builder record = LogRecord.newBuilder()
+                .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
         feed.compactLabels(record.getFeedBuilder().getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
@@ -290,6 +306,19 @@ final class Feeds {
     /** Returns whether {@code reservation} joins a feed, rather than starts one. */
     static boolean isChange(Reservation reservation) {
         return !reservation.getFeedId().isEmpty() || RequestSyntax.findReferencedId(reservation.getRequest()) != null;
+    }
+
+    private Reservation beginRelease(Reservation booked, Group group, long arrivalMs) {
+        Reservation.Builder releasing = Release.begin(log, booked, getNowS());
+        if (!group.getGroupId().isEmpty()) {
+            releasing.setGroupRelease(GroupRelease.newBuilder()
+                    .setGroupId(group.getGroupId())
+                    .setDigest(group.getDigest())
+                    .setMemberCount(group.getRequestIdsCount())
+                    .setArrivalMs(arrivalMs)
+                    .setCreditMicros(Reservations.sumCreditsMicros(releasing)));
+        }
+        return releasing.build();
     }
 
     /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
@@ -342,7 +371,8 @@ final class Feeds {
         return releasing;
     }
 
-    private @Nullable Reservation findReplaced(Reservation member) {
+    @Nullable
+    Reservation findReplaced(Reservation member) {
         return findReservation(member.getCustomer(), member.getRequest().getReplaces());
     }
 

@@ -248,19 +248,17 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
         GroupStatus.Builder status =
                 GroupStatus.newBuilder().setGroupId(group.getGroupId()).addAllReservations(members);
         if (members.stream().allMatch(Reservations::wasConfirmed)) {
-            List<String> creditedIds = new ArrayList<>(group.getReleasedRequestIdsList());
-            members.forEach(member -> creditedIds.add(member.getRequest().getReplaces()));
-            status.setCostMicros(
-                    members.stream().mapToLong(Reservation::getTotalMicros).sum()
-                            - listReservations(group, creditedIds).stream()
-                                    .mapToLong(Reservations::sumCreditsMicros)
-                                    .sum());
-            // A recovered group has no changes until its retry, but its members name their feeds.
+            List<Reservation> released = coordinator.getFeeds().listReleased(group);
+            status.setCostMicros(members.stream().mapToLong(this::getCostMicros).sum()
+                    - released.stream()
+                            .mapToLong(old -> old.getGroupRelease().getCreditMicros())
+                            .sum());
+            // A recovered group has no changes until its retry, but its members and releases name their feeds.
             Map<String, Reservation> membersByFeedId = new LinkedHashMap<>();
             Stream.concat(
                             listReservations(group, Lists.transform(group.getChangesList(), FeedChange::getRequestId))
                                     .stream(),
-                            members.stream().filter(Reservation::hasIntent))
+                            Stream.concat(members.stream().filter(Reservation::hasIntent), released.stream()))
                     .forEach(member -> membersByFeedId.putIfAbsent(Reservations.getFeedId(member), member));
             membersByFeedId
                     .values()
@@ -268,6 +266,14 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                             coordinator.getFeeds().getFeed(member).toStatus()));
         }
         return status.build();
+    }
+
+    /** A replacement of format version 2 lacks {@code replaced_credit_micros}. */
+    private long getCostMicros(Reservation member) {
+        Reservation old =
+                member.hasReplacedCreditMicros() ? null : coordinator.getFeeds().findReplaced(member);
+        return member.getTotalMicros()
+                - (old == null ? member.getReplacedCreditMicros() : Reservations.sumCreditsMicros(old));
     }
 
     private void answerPending(Submission submission, PendingCall<GroupStatus> call) {
@@ -278,8 +284,8 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
     }
 
     private @Nullable Operation findPendingOperation(Reservation member) {
-        coordinator.getResumer().resumeDecided(member);
-        return coordinator.findMember(Reservations.createKey(member));
+        Operation uncertain = coordinator.findUncertainOperation(member);
+        return uncertain != null ? uncertain : coordinator.findMember(Reservations.createKey(member));
     }
 
     private List<Reservation> listMembers(Group group) {

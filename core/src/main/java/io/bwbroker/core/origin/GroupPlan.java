@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the requests and revisions of a group into the members and releases of its transaction. It throws {@link InvalidInputException}. */
@@ -191,9 +192,12 @@ final class GroupPlan {
         if (feed.feed().getReleased() || feed.feed().getChangedMs() > feeds.getArrivalMs(recovered)) {
             return null;
         }
-        // A recovered member has set the intent, and extend_s must not apply twice.
-        boolean hasIntent = feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList()).stream()
-                .anyMatch(member -> member.getFeedId().equals(feed.feed().getFeedId()));
+        // A recovered member or release has set the intent, and extend_s must not apply twice.
+        boolean hasIntent = Stream.concat(
+                        feeds.listReservations(group.getCustomer(), recovered.getRequestIdsList()).stream(),
+                        feeds.listReleased(recovered).stream())
+                .anyMatch(member ->
+                        Reservations.getFeedId(member).equals(feed.feed().getFeedId()));
         boolean lacksMembers = recovered.getRequestIdsList().contains("");
         try {
             FeedPlanner.Plan plan = resolver.resolveRevision(

@@ -7,6 +7,7 @@ import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
@@ -38,7 +39,11 @@ final class Release extends Operation {
         @Override
         protected void onStalled() {
             coordinator.getSupersessions().start(reservation);
-            coordinator.getLog().runWhenAllDurable(() -> notifyListeners(reservation));
+            coordinator.getLog().runWhenAllDurable(() -> {
+                if (!isProgressing()) {
+                    notifyListeners(reservation);
+                }
+            });
         }
 
         @Override
@@ -74,8 +79,9 @@ final class Release extends Operation {
         coordinator.getScheduler().getOutbox().add(signal);
     }
 
+    /** A release that waits only for this domain's own log has not stalled. */
     boolean isProgressing() {
-        return !finished && !signal.hasStalled();
+        return !finished && !(signal.hasStalled() && getAttemptRecord().getCreditPending());
     }
 
     /** Returns whether a client may expect it to be released: by a state that a rollback has lost, or by its replacement. */
@@ -114,29 +120,35 @@ final class Release extends Operation {
 
     /** Returns {@code old} as {@code RELEASING}, also with what each domain of both paths credits for {@code replacement}. */
     static Reservation.Builder beginReplacement(LeaderLog log, Reservation old, Reservation replacement) {
-        long releasedAtS = replacement.getArrivalMs() / 1000;
-        AttemptRecord oldAttemptRecord = Objects.requireNonNull(log.findAttemptRecord(old.getAttempt()));
-        AttemptRecord.Builder credited = oldAttemptRecord.toBuilder();
         // Null while a recovery adopts the replacement.
-        AttemptRecord newAttemptRecord = log.findAttemptRecord(replacement.getAttempt());
-        if (newAttemptRecord != null) {
+        AttemptRecord newRecord = log.findAttemptRecord(replacement.getAttempt());
+        return beginReplacement(log, old, replacement, newRecord == null ? List.of() : listOffers(newRecord));
+    }
+
+    /** {@code newOffers} are those of {@code replacement}, or empty if they are unknown. */
+    static Reservation.Builder beginReplacement(
+            LeaderLog log, Reservation old, Reservation replacement, List<Offer> newOffers) {
+        long releasedAtS = replacement.getArrivalMs() / 1000;
+        AttemptRecord oldRecord = Objects.requireNonNull(log.findAttemptRecord(old.getAttempt()));
+        AttemptRecord.Builder credited = oldRecord.toBuilder();
+        if (!newOffers.isEmpty()) {
             List<String> newDomains = Lists.transform(replacement.getHopsList(), Hop::getDomain);
-            List<Offer> oldOffers = listOffers(oldAttemptRecord);
-            List<Offer> newOffers = listOffers(newAttemptRecord);
+            Allocation allocation = Allocation.newBuilder()
+                    .setMbps(replacement.getMbps())
+                    .setStartS(replacement.getStartS())
+                    .setEndS(replacement.getEndS())
+                    .build();
+            List<Offer> oldOffers = listOffers(oldRecord);
             credited.clearExtraCreditsMicros();
             for (int oldIndex = 0; oldIndex < oldOffers.size(); oldIndex++) {
                 int newIndex = newDomains.indexOf(old.getHops(oldIndex).getDomain());
-                Hold oldHold = oldAttemptRecord.getHold().toBuilder()
+                Hold oldHold = oldRecord.getHold().toBuilder()
                         .setOffer(oldOffers.get(oldIndex))
                         .build();
                 credited.addExtraCreditsMicros(
                         newIndex < 0
                                 ? 0
-                                : Billing.computeReplacement(
-                                                oldHold,
-                                                newAttemptRecord.getHold().getAllocation(),
-                                                newOffers.get(newIndex),
-                                                releasedAtS)
+                                : Billing.computeReplacement(oldHold, allocation, newOffers.get(newIndex), releasedAtS)
                                         .getCreditMicros());
             }
         }

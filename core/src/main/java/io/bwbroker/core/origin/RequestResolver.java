@@ -93,7 +93,13 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                             getGrowingFeed("diverse_from", getConfirmed("diverse_from", backup.getCustomer(), namedId));
                     String legId = FeedEditor.selectLegId(feed, backup);
                     assigned.setFeedId(feed.feed().getFeedId());
-                    if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
+                    if (feed.feed().getReleased() && feed.feed().getDeleted()) {
+                        throw createReleasedError("diverse_from", feed);
+                    } else if (feed.feed().getReleased()) {
+                        // The request only avoids the path of a reservation that has ended, and starts a feed of its
+                        // own.
+                        assigned.setFeedId(backup.getRequestId()).clearLegId();
+                    } else if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
                         assigned.setLegId(legId);
                     }
                 } else if (!lacksFeed(sibling)) {
@@ -130,7 +136,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         long nowS = nowMs / 1000;
         FeedPlanner planner = new FeedPlanner(feed, nowS);
         if (feed.feed().getReleased() && !revision.getRelease()) {
-            throw new InvalidInputException("feed_id", "the feed " + feed.feed().getFeedId() + " was released");
+            throw createReleasedError("feed_id", feed);
         }
         if (!revision.getRelease() && !Revisions.hasOnlyTerms(revision)) {
             RequestSyntax.computeDurationS(intent.getStartS(), intent.getEndS());
@@ -392,6 +398,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
 
     private static InvalidInputException createReleasedError(String field, Reservation released) {
         return new InvalidInputException(field, "the reservation " + released.getRequestId() + " was released");
+    }
+
+    private static InvalidInputException createReleasedError(String field, FeedState released) {
+        return new InvalidInputException(field, "the feed " + released.feed().getFeedId() + " was released");
     }
 
     private static boolean lacksFeed(Reservation member) {

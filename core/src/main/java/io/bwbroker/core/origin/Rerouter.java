@@ -246,9 +246,12 @@ final class Rerouter {
     private void finishFeed(FeedWatch watch, @Nullable FeedState feed) {
         if (feed != null) {
             if (hasChanged(feed)) {
+                boolean hadOutage = feed.listBooked().stream().anyMatch(Reservations::isDisrupted);
                 log.append(feeds.createRecord(
                                 feed,
-                                Event.newBuilder().setCause("outage_ended").build()))
+                                Event.newBuilder()
+                                        .setCause(hadOutage ? "outage_ended" : "")
+                                        .build()))
                         .markAwaited();
             }
             listEnded(feed)
@@ -283,7 +286,7 @@ final class Rerouter {
     }
 
     private boolean hasChanged(FeedState feed) {
-        return !HealthReport.createRecord(feed, Event.getDefaultInstance(), feeds.getNowS())
+        return !HealthReport.createRecord(feed, Event.getDefaultInstance(), feeds.getNowS(), clockGuard.getPastEndS())
                 .getFeed()
                 .equals(feed.feed());
     }

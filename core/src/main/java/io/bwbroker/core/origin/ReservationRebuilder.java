@@ -7,6 +7,8 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.GroupRelease;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
@@ -14,6 +16,7 @@ import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +90,33 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .setNeverConfirmed(reservation.getNeverConfirmed() || release.getAbandoned())
                     .build();
         }
+        if (release.hasGroupRelease()) {
+            reservation = reservation.toBuilder()
+                    .setGroupRelease(release.getGroupRelease())
+                    .build();
+            appendToReleasingGroup(reservation);
+        }
         return coordinator.getFeeds().createRecord(reservation, release.getFeed());
+    }
+
+    /** A group that has bought nothing has no other receipt. */
+    private void appendToReleasingGroup(Reservation released) {
+        GroupRelease release = released.getGroupRelease();
+        Group stored =
+                coordinator.getLog().findGroup(StoreKeys.createGroupKey(released.getCustomer(), release.getGroupId()));
+        Group.Builder group = stored != null
+                ? stored.toBuilder()
+                : Group.newBuilder()
+                        .setCustomer(released.getCustomer())
+                        .setGroupId(release.getGroupId())
+                        .setDigest(release.getDigest())
+                        .addAllRequestIds(Collections.nCopies(release.getMemberCount(), ""));
+        if (group.getDigest().equals(release.getDigest())
+                && !group.getReleasedRequestIdsList().contains(released.getRequestId())) {
+            coordinator
+                    .getLog()
+                    .append(LogRecord.newBuilder().setGroup(group.addReleasedRequestIds(released.getRequestId())));
+        }
     }
 
     /** The replacement {@code local} does not fit yet, but {@code hold} has released the old attempt record, which its reservation must show. */

@@ -343,6 +343,11 @@ final class Transaction {
 
     private void appendDecision(Member member) {
         Vote vote = getVote(member);
+        Reservation old = group == null ? null : coordinator.getFeeds().findReplaced(member.reservation);
+        if (old != null) {
+            vote.accepted.setReplacedCreditMicros(Reservations.sumCreditsMicros(
+                    Release.beginReplacement(log, old, vote.accepted.build(), vote.offers)));
+        }
         member.reservation = vote.accepted
                 .setPhase(Phase.COMMITTING)
                 .setAttempt(vote.local.key())

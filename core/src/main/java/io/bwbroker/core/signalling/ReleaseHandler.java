@@ -344,7 +344,13 @@ record ReleaseHandler(
                                             .getRequestId());
             Feed feed = replacement == null ? findFeed(record) : null;
             if (feed != null) {
-                receipt.getFeedBuilder().setIntent(feed.getIntent()).setChangedMs(feed.getChangedMs());
+                receipt.getFeedBuilder()
+                        .setIntent(feed.getIntent())
+                        .setChangedMs(feed.getChangedMs())
+                        .setDeleted(feed.getDeleted());
+            }
+            if (record.getReservation().hasGroupRelease()) {
+                receipt.setGroupRelease(record.getReservation().getGroupRelease());
             }
         } else {
             credited.getDisruptionsList().stream()

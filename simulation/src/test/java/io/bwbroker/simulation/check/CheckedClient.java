@@ -4,9 +4,12 @@ import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
@@ -34,6 +37,12 @@ public final class CheckedClient {
     /** The most advanced reservation that any reply has shown, by reservation ID. */
     private final Map<String, Reservation> observations = new HashMap<>();
 
+    /** By origin and group ID. */
+    private final Map<List<String>, Long> costsMicros = new HashMap<>();
+
+    /** By reservation ID, when a reply first showed its replacement as confirmed. */
+    private final Map<String, Long> replacedTimesMs = new HashMap<>();
+
     public CheckedClient(Federation federation, FederationModel model) {
         this.federation = federation;
         this.model = model;
@@ -57,6 +66,7 @@ public final class CheckedClient {
             SimulatedNode node, String groupId, Map<String, ReservationRequest> requests) {
         String originId = node.getDomain().getId();
         Map<String, Reservation> earlier = Map.copyOf(observations);
+        long callTimeMs = node.getSimulationTimeMs();
         return startCall(
                 node,
                 "reserveGroup " + groupId,
@@ -68,6 +78,7 @@ public final class CheckedClient {
                                 "%s was answered with %s",
                                 requests,
                                 group);
+                        checkGroup(node, group, callTimeMs);
                         for (Reservation member : group.getReservationsList()) {
                             String id = getReservationId(originId, member.getRequestId());
                             checkObservation(
@@ -77,6 +88,34 @@ public final class CheckedClient {
                                     getOrigin(node).findReservation(id));
                             observations.merge(id, member, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
                         }
+                    }
+                });
+    }
+
+    public ClientCall<GroupStatus> reviseFeed(
+            SimulatedNode node, String feedId, String revisionId, FeedRevision revision) {
+        long callTimeMs = node.getSimulationTimeMs();
+        return startCall(
+                node,
+                "reviseFeed " + feedId + " " + revisionId,
+                callback -> node.getBroker().reviseFeed(CUSTOMER, feedId, revisionId, revision, callback),
+                reply -> {
+                    if (reply instanceof Reply.Success<GroupStatus>(GroupStatus group)) {
+                        checkGroup(node, group, callTimeMs);
+                    }
+                });
+    }
+
+    public ClientCall<FeedStatus> releaseFeed(SimulatedNode node, String feedId) {
+        return startCall(
+                node,
+                "releaseFeed " + feedId,
+                callback -> node.getBroker().releaseFeed(CUSTOMER, feedId, callback),
+                reply -> {
+                    if (reply instanceof Reply.Success<FeedStatus>(FeedStatus status)
+                            && status.getReservationsList().stream()
+                                    .allMatch(member -> member.getPhase() == Phase.RELEASED)) {
+                        getOrigin(node).feeds.markDeleted(status.getFeed().getFeedId());
                     }
                 });
     }
@@ -159,6 +198,7 @@ public final class CheckedClient {
             Consumer<Consumer<Reply<Reservation>>> invocation) {
         String id = getReservationId(node.getDomain().getId(), requestId);
         Reservation earlier = observations.get(id);
+        long callTimeMs = node.getSimulationTimeMs();
         return startCall(node, name + " " + requestId, invocation, reply -> {
             Reservation committed = getOrigin(node).findReservation(id);
             switch (reply) {
@@ -170,6 +210,7 @@ public final class CheckedClient {
                             reservation);
                     verify(committed != null, "%s showed a reservation that is not committed: %s", node, reservation);
                     checkObservation(node, earlier, reservation, committed);
+                    checkReplaced(node, reservation, callTimeMs);
                     observations.merge(id, reservation, (a, b) -> a.getPhaseValue() > b.getPhaseValue() ? a : b);
                 }
                 case Reply.Failure<Reservation> failure -> {
@@ -185,6 +226,33 @@ public final class CheckedClient {
                 }
             }
         });
+    }
+
+    /** Every final answer about a group or revision has the same cost. */
+    private void checkGroup(SimulatedNode node, GroupStatus group, long callTimeMs) {
+        if (group.getReservationsList().stream().noneMatch(Outcomes::isPending)) {
+            long expectedMicros = costsMicros.computeIfAbsent(
+                    List.of(node.getDomain().getId(), group.getGroupId()), _ -> group.getCostMicros());
+            verify(
+                    group.getCostMicros() == expectedMicros,
+                    "an earlier answer had cost_micros=%s: %s",
+                    expectedMicros,
+                    group);
+        }
+        group.getReservationsList().forEach(member -> checkReplaced(node, member, callTimeMs));
+    }
+
+    private void checkReplaced(SimulatedNode node, Reservation shown, long callTimeMs) {
+        String originId = node.getDomain().getId();
+        if (Reservations.wasConfirmed(shown) && shown.getRequest().hasReplaces()) {
+            String oldId = getReservationId(originId, shown.getRequest().getReplaces());
+            replacedTimesMs.putIfAbsent(oldId, node.getSimulationTimeMs());
+            LedgerChecker.checkReplacedIsReleased(model, getOrigin(node).findReservation(oldId), callTimeMs);
+        }
+        if (replacedTimesMs.getOrDefault(getReservationId(originId, shown.getRequestId()), Long.MAX_VALUE)
+                < callTimeMs) {
+            LedgerChecker.checkReplacedIsReleased(model, shown, callTimeMs);
+        }
     }
 
     private void checkObservation(

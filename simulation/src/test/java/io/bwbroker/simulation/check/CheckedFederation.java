@@ -96,7 +96,11 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
 
     /** Follows {@link #healAndCheckProgress} in a run without a rollback. */
     public void checkDisruptions() {
-        model.getDomains().forEach(domain -> DisruptionChecker.checkDomain(model, domain));
+        for (DomainModel domain : model.getDomains()) {
+            DisruptionChecker.checkDomain(model, domain);
+            domain.feeds.checkEvents(
+                    (Scheduler.EPOCH_MS + federation.getScheduler().getTimeMs()) / 1000);
+        }
     }
 
     /** Also compares the memory of the nodes, which a faulty rollback or restore would leave different. */

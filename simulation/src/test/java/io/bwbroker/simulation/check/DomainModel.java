@@ -13,6 +13,7 @@ import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
@@ -42,6 +43,7 @@ import java.util.stream.Stream;
  * arithmetic with the broker.
  */
 public final class DomainModel {
+    final FeedChecker feeds = new FeedChecker(this);
     private final String id;
     private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
     private final Map<ByteString, Allocation> allocations = new LinkedHashMap<>();
@@ -103,7 +105,11 @@ public final class DomainModel {
                         .map(LinkCapacity::getId)
                         .toList());
             }
-            case Event event -> events.add(event);
+            case Feed feed -> feeds.putFeed(feed);
+            case Event event -> {
+                events.add(event);
+                feeds.addEvent(event);
+            }
             case Termination termination -> terminatedIds.add(termination.getReservationId());
             default -> {}
         }
@@ -249,12 +255,7 @@ public final class DomainModel {
         if (previous != null) {
             Outcomes.checkSuccessor(previous, reservation);
         }
-        if (reservation.getPhase() == Reservation.Phase.COMMITTING
-                && reservation.getRequest().hasExtendedRequestId()
-                && previous != null
-                && previous.getPhase() == Reservation.Phase.UNDECIDED) {
-            checkExtension(reservation);
-        }
+        feeds.checkReservation(previous, reservation);
         if (Reservations.isBooked(reservation)
                 && previous != null
                 && previous.getPhase() == Reservation.Phase.COMMITTING) {
@@ -287,49 +288,9 @@ public final class DomainModel {
         }
     }
 
-    /** Returns whether a later replacement in its leg may have moved the feed away from {@code reservation}. */
-    private boolean wasLeftBehind(Reservation reservation) {
-        return reservations.values().stream()
-                .anyMatch(other -> other.getRequest().hasReplaces()
-                        && !other.getRequest().getReroute()
-                        && isSameLeg(other, reservation)
-                        && other.getArrivalMs() >= reservation.getArrivalMs());
-    }
-
     private static boolean isSameLeg(Reservation first, Reservation second) {
         return Reservations.getFeedId(first).equals(Reservations.getFeedId(second))
                 && first.getLegId().equals(second.getLegId());
-    }
-
-    /** An extension continues its leg, unless a part of the feed was moved or released, and buys no time that the leg has. */
-    private void checkExtension(Reservation extension) {
-        verify(
-                reservations.values().stream()
-                        .anyMatch(other -> (isSameLeg(other, extension)
-                                        && other.getEndS() == extension.getStartS()
-                                        && other.getMbps() == extension.getMbps()
-                                        && (other.getPathList().equals(extension.getPathList())
-                                                || other.getDisruptionsCount() > 0))
-                                || (Reservations.getFeedId(other).equals(extension.getFeedId())
-                                        && other.getReleasedAtS() > 0
-                                        && !other.getReplacedBy().startsWith("reroute-"))),
-                "%s continues no reservation",
-                extension);
-        for (Reservation other : reservations.values()) {
-            boolean booked =
-                    other.getPhase() == Reservation.Phase.COMMITTING || other.getPhase() == Reservation.Phase.CONFIRMED;
-            verify(
-                    other == extension
-                            || !booked
-                            || !isSameLeg(other, extension)
-                            || other.getRequest().hasReplaces()
-                            || wasLeftBehind(other)
-                            || other.getEndS() <= extension.getStartS()
-                            || extension.getEndS() <= other.getStartS(),
-                    "the extensions %s and %s overlap",
-                    other,
-                    extension);
-        }
     }
 
     private void checkCapacity(List<String> linkIds) {

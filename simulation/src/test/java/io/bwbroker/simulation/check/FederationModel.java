@@ -26,6 +26,7 @@ import java.util.Set;
 /** The committed state of all domains, with the invariants that span domains or concern signals. */
 public final class FederationModel implements Observer {
     private final Map<String, DomainModel> domains = new LinkedHashMap<>();
+    private final ReachabilityModel reachability = new ReachabilityModel();
     private final Set<String> writtenOffIds = new HashSet<>();
     private final Set<ByteString> abortedAttempts = new HashSet<>();
     /** By reservation ID, the attempt for which any leader has sent COMMIT or any domain has charged. */
@@ -49,6 +50,10 @@ public final class FederationModel implements Observer {
     /** Exempts the attempts that cross the domain from the invariants that span domains. */
     public void markWrittenOff(String id) {
         writtenOffIds.add(id);
+    }
+
+    ReachabilityModel getReachability() {
+        return reachability;
     }
 
     public int countHolds() {
@@ -126,12 +131,15 @@ public final class FederationModel implements Observer {
     }
 
     @Override
-    public void onSignalSent(Envelope envelope) {
+    public void onSignalSent(SimulatedNode node, Envelope envelope) {
         Signal signal = envelope.signal();
         ByteString key = signal.getAttempt();
         Attempt attempt = Envelope.parseAttempt(key);
         DomainModel sender = domains.get(envelope.from());
         DomainModel origin = domains.get(attempt.getDomains(0));
+        if (sender == origin) {
+            reachability.recordSignal(node, attempt, signal);
+        }
         AttemptRecord attemptRecord = sender.findAttemptRecord(key);
         boolean justified = switch (signal.getType()) {
             // A deposed leader may vote from a hold that its successor has dropped since.
@@ -164,6 +172,9 @@ public final class FederationModel implements Observer {
     /** A leader's view includes its uncommitted holds. */
     @Override
     public void onStepFinished(SimulatedNode node) {
+        if (node.isLeader()) {
+            reachability.recordLeader(node);
+        }
         if (node.isLeader() && node.getBroker().getUrgency() != Urgency.NONE) {
             boolean showsPast = node.getBroker().getLocalView().getTimeMs()
                     < node.getDomain().getMaxMajorityTimeMs();

@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
@@ -48,6 +49,23 @@ final class LedgerChecker {
                         old);
             }
         }
+    }
+
+    /**
+     * Requires that {@code old}, whose replacement has got 201, is released unless its path was unreachable for a call of {@code callTimeMs}.
+     * An origin finds that a path answers again within {@link Limits#DEADLINE_MS}, its longest resend interval.
+     */
+    static void checkReplacedIsReleased(FederationModel model, Reservation old, long callTimeMs) {
+        List<String> path = old.getHopsList().stream().map(Hop::getDomain).toList();
+        verify(
+                old.getPhase() == Phase.RELEASED
+                        || model.getReachability()
+                                .wasUnreachable(
+                                        path,
+                                        callTimeMs - Limits.DEADLINE_MS,
+                                        CheckedClient.getReservationId(path.getFirst(), old.getReplacedBy())),
+                "its replacement has got 201 and its path is reachable, but this is not released: %s",
+                old);
     }
 
     private static void checkRefusal(FederationModel model, String id, Reservation reservation) {

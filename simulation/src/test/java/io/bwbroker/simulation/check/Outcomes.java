@@ -40,6 +40,7 @@ public final class Outcomes {
                 .clearReplacementReported()
                 .clearReleasedAtS()
                 .clearReplacedBy()
+                .clearGroupRelease()
                 .clearExtensions()
                 .clearDisruptions()
                 .clearLockedFeedIds()

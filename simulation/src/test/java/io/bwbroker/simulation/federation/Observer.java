@@ -9,7 +9,7 @@ public interface Observer {
 
     default void onEntryCommitted(SimulatedDomain domain, List<Write> writes) {}
 
-    default void onSignalSent(Envelope envelope) {}
+    default void onSignalSent(SimulatedNode node, Envelope envelope) {}
 
     default void onStepFinished(SimulatedNode node) {}
 }

@@ -78,7 +78,7 @@ public final class SignalNetwork {
         }
         federation.trace("%s sends %s", sender, envelope);
         scheduler.addToTrace(signal.getAttempt().hashCode() + signal.getTypeValue());
-        federation.runCheck(() -> federation.getObserver().onSignalSent(envelope));
+        federation.runCheck(() -> federation.getObserver().onSignalSent(sender, envelope));
         Conditions conditions = federation.getConditions();
         if (interceptor.test(envelope) || !sender.sessions.containsKey(to) || isCut(envelope.from(), to)) {
             return;

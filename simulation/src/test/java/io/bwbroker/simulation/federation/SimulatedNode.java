@@ -198,6 +198,16 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
         return domain;
     }
 
+    public long getSimulationTimeMs() {
+        return scheduler.getTimeMs();
+    }
+
+    public List<String> listDisconnectedNeighbours() {
+        return federation.getSpec().getNeighbours(domain.getId()).stream()
+                .filter(id -> !sessions.containsKey(id))
+                .toList();
+    }
+
     public int getIndex() {
         return index;
     }

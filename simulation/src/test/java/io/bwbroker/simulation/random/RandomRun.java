@@ -26,6 +26,15 @@ final class RandomRun {
     /** With {@code stopsCarrier}, one domain stops for good during the last bursts, and is written off at the end. */
     static CheckedFederation run(
             long seed, Function<SimulatedDomain, ReplicationGroup> groupFactory, boolean stopsCarrier) {
+        return run(seed, groupFactory, stopsCarrier, /* changesFeeds= */ false);
+    }
+
+    /** {@code changesFeeds} adds a {@link FeedWorkload}. */
+    static CheckedFederation run(
+            long seed,
+            Function<SimulatedDomain, ReplicationGroup> groupFactory,
+            boolean stopsCarrier,
+            boolean changesFeeds) {
         Random random = new Random(new SplittableRandom(~seed).nextLong());
         FederationSpec spec = RandomTopology.generate(random);
         BrokerOptions options = new BrokerOptions(
@@ -40,6 +49,7 @@ final class RandomRun {
         CheckedFederation checked = CheckedFederation.start(federation, conditions, groupFactory, Set.of());
 
         RandomWorkload workload = new RandomWorkload(checked);
+        FeedWorkload feedWorkload = new FeedWorkload(checked, workload);
         RandomFaults faults = new RandomFaults(federation);
         double faultProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.9));
         String deadId = spec.listDomainIds()
@@ -55,6 +65,9 @@ final class RandomRun {
             }
             while (seed % 5 < 2 && scheduler.drawBoolean(0.5)) {
                 scheduler.schedule(random.nextLong(burstDurationUs), workload::makeDisruption);
+            }
+            while (changesFeeds && scheduler.drawBoolean(0.7)) {
+                feedWorkload.startRace(burstDurationUs);
             }
             if (stopsCarrier && burstIndex == 3) {
                 scheduler.schedule(random.nextLong(burstDurationUs), () -> faults.stopDomainForGood(deadId));
@@ -78,6 +91,7 @@ final class RandomRun {
         }
         checked.healAndCheckProgress();
         workload.checkRetriesAreFinal();
+        feedWorkload.repeatRevisions();
         checked.healAndCheckProgress();
         checked.checkDisruptions();
         return checked;

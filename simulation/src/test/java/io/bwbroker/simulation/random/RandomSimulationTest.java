@@ -32,6 +32,14 @@ class RandomSimulationTest {
     }
 
     @Test
+    void abstractBackendKeepsFeedInvariants(TestInfo test) {
+        runSeeds(
+                test,
+                seed -> RandomRun.run(seed, AbstractGroup::new, /* stopsCarrier= */ false, /* changesFeeds= */ true),
+                100);
+    }
+
+    @Test
     void raftBackendKeepsInvariants(TestInfo test) {
         runSeeds(test, seed -> RandomRun.run(seed, RaftGroup::new), 50);
     }

@@ -240,7 +240,7 @@ final class RandomWorkload {
         }
     }
 
-    private void startSetup(String originId, ReservationRequest request) {
+    void startSetup(String originId, ReservationRequest request) {
         setups.add(new Setup(originId, "r" + setups.size(), request));
         sendSetup(setups.getLast());
     }
@@ -250,7 +250,7 @@ final class RandomWorkload {
     }
 
     /** Calls one node that believes that it leads or, at times, all nodes at once. */
-    private void callNodes(String domainId, Consumer<SimulatedNode> call) {
+    void callNodes(String domainId, Consumer<SimulatedNode> call) {
         SimulatedDomain domain = federation.getDomain(domainId);
         if (domain.listLeaders().isEmpty() || scheduler.drawBoolean(0.2)) {
             domain.listNodes().forEach(call);
@@ -317,7 +317,7 @@ final class RandomWorkload {
     }
 
     /** Whole hours make many intervals start together or touch. */
-    private long drawHourS() {
+    long drawHourS() {
         return Scheduler.EPOCH_MS / 1000 + HOUR_S * random.nextInt(4);
     }
 }

@@ -184,6 +184,54 @@ class FeedRestoreTest {
     }
 
     @Test
+    void retryOfLostRevisionThatOnlyReleasedKeepsItsCostAndTheLaterBackup() {
+        scenario.reserve("feed", 1_000);
+        Snapshot backup = scenario.createSnapshot("d0");
+        FeedRevision removal = FeedRevision.newBuilder().setBackup(false).build();
+        reviseFeed(0, FeedRevision.newBuilder().setBackup(true).build());
+        long expectedMicros = reviseFeed(1, removal).getCostMicros();
+        reviseFeed(
+                2, FeedRevision.newBuilder().setBackup(true).setBackupMbps(500).build());
+        List<Object> expected = describeFeed();
+
+        restoreOrigin(backup);
+
+        assertThat(reviseFeed(1, removal).getCostMicros()).isEqualTo(expectedMicros);
+        assertThat(describeFeed()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void releaseWaitsForABackupThatAnUnreachableNeighbourMayReturn() {
+        scenario.reserve("feed", 1_000);
+        scenario.dropSignals("d1", "d0", Signal.Type.HELD);
+        ClientCall<Reservation> request = scenario.checker.reserve(
+                "d0",
+                "backup",
+                scenario.createRequest(1_000).toBuilder().setDiverseFrom("feed").build());
+        scenario.runForMs(100);
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.deliverAllSignals();
+        assertThat(scenario.await(request).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        scenario.stop("d1");
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+        scenario.checker.resume("d0", /* force= */ true);
+        scenario.runForMs(1_000);
+
+        assertFailure(
+                this.<FeedStatus>startCall((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback)),
+                Reply.Kind.UNAVAILABLE);
+
+        scenario.start("d1");
+        scenario.runForMs(20_000);
+        this.<FeedStatus>callOrigin((broker, callback) -> broker.releaseFeed(CUSTOMER, "feed", callback));
+        assertThat(getPhase("backup")).isEqualTo(Phase.RELEASED);
+        scenario.finish();
+    }
+
+    @Test
     void lostRevisionIdWithOtherParametersIsRejected() {
         scenario.reserve("feed", 1_000);
         Snapshot backup = scenario.createSnapshot("d0");
@@ -301,7 +349,7 @@ class FeedRestoreTest {
             backups.add(scenario.createSnapshot("d0"));
             revisions.add(createRandomRevision(random));
             GroupStatus result = reviseFeed(index, revisions.getLast());
-            if (result.getReservationsCount() > 0) {
+            if (result.getReservationsCount() > 0 || result.getCostMicros() != 0) {
                 expectedCostsMicrosByIndex.put(index, result.getCostMicros());
             }
         }

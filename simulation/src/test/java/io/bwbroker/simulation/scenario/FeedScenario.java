@@ -21,7 +21,9 @@ import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Termination;
 import io.bwbroker.proto.Terms;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.check.DomainModel;
 import io.bwbroker.simulation.federation.FederationSpec;
@@ -79,10 +81,7 @@ final class FeedScenario {
     }
 
     ClientCall<GroupStatus> startRevision(String revisionId, FeedRevision revision) {
-        return scenario.client.callBroker(
-                scenario.getLeader("d0"),
-                "revise",
-                (broker, callback) -> broker.reviseFeed(CUSTOMER, "feed", revisionId, revision, callback));
+        return scenario.client.reviseFeed(scenario.getLeader("d0"), "feed", revisionId, revision);
     }
 
     GroupStatus tryRevision(FeedRevision.Builder revision) {
@@ -180,6 +179,11 @@ final class FeedScenario {
                 scenario.getLeader(linkId),
                 "outage",
                 (broker, callback) -> broker.putOutage("operator", outage, callback));
+    }
+
+    void terminateReservation(String domainId, String requestId) {
+        String id = CheckedClient.getReservationId("d0", requestId);
+        this.<Termination>call(domainId, (broker, callback) -> broker.terminate("operator", id, "unpaid", callback));
     }
 
     void cutLink(String linkId) {

@@ -6,6 +6,7 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -16,11 +17,10 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.proto.Termination;
-import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -66,6 +66,138 @@ class FeedTest {
     }
 
     @Test
+    void revisionCostIsFinalIfACarrierHasTerminatedTheReplacedReservationFirst() {
+        FeedScenario feed = new FeedScenario(1, false);
+        feed.reserve("feed", createRequest());
+        feed.scenario.dropTypes(Signal.Type.DISRUPTED, Signal.Type.RELEASED);
+        feed.terminateReservation("z", "feed");
+        FeedRevision revision = FeedRevision.newBuilder().setMbps(500).build();
+        long expectedMicros = feed.awaitReply(feed.startRevision("shrink", revision))
+                .getValue()
+                .getCostMicros();
+
+        feed.scenario.dropTypes();
+        feed.scenario.runForMs(5_000);
+
+        assertThat(feed.awaitReply(feed.startRevision("shrink", revision))
+                        .getValue()
+                        .getCostMicros())
+                .isEqualTo(expectedMicros);
+        assertThat(feed.getFeed().getNetMicros()).isEqualTo(feed.sumLedgersMicros());
+    }
+
+    @Test
+    void backupOfADeletedFeedIsRejected() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.reserve("feed", createRequest());
+        feed.awaitReply(feed.scenario.client.releaseFeed(feed.scenario.getLeader("d0"), "feed"))
+                .getValue();
+
+        ReservationRequest.Builder backup = createRequest().setDiverseFrom("feed");
+        assertThat(List.of(
+                        feed.scenario.reserve("backup", backup),
+                        feed.awaitReply(feed.scenario.client.reserveGroup(
+                                feed.scenario.getLeader("d0"), "group", Map.of("member", backup.build())))))
+                .extracting(RestoreTest::getFailureKind)
+                .containsOnly(Reply.Kind.INVALID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestDiverseFromTheLastReleasedReservationStartsAFeed(boolean terminated) {
+        FeedScenario feed = new FeedScenario(2, true);
+        String link = feed.reserve("old", createRequest()).getPath(0);
+        if (terminated) {
+            feed.terminateReservation(link, "old");
+        } else {
+            feed.scenario.release("old");
+        }
+
+        assertThat(feed.reserve("feed", createRequest().setDiverseFrom("old")).getPath(0))
+                .isNotEqualTo(link);
+
+        assertThat(feed.getFeed().feed().getFeedId()).isEqualTo("feed");
+        assertThat(feed.getFeed().getIntent().getBackupsMap()).isEmpty();
+        feed.revise(FeedRevision.newBuilder().setMbps(2_000).setBackup(true));
+        assertThat(feed.getHealth()).isEqualTo(Feed.Health.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void feedIsRestoredWhenTheGapOfATerminatedPartIsRepairedOrHasPassed(boolean repaired) {
+        FeedScenario feed = new FeedScenario(1, true);
+        feed.reserve("feed", createRequest().clearStartS().setDurationS(60));
+        feed.extend("extension", "feed");
+        feed.startOutage("a", feed.getNowS(), feed.getNowS() + 30);
+        feed.scenario.runForMs(500);
+        feed.terminateReservation("a", "feed");
+        feed.repairLink("a");
+        assertThat(feed.listEvents(Event.Type.RESTORED)).isEmpty();
+
+        if (repaired) {
+            feed.revise(FeedRevision.newBuilder());
+        } else {
+            feed.scenario.runForMs(65_000);
+        }
+
+        assertThat(feed.getHealth()).isEqualTo(Feed.Health.OK);
+        assertThat(feed.listEvents(Event.Type.RESTORED)).singleElement().returns("", Event::getCause);
+    }
+
+    @Test
+    void feedDoesNotShowReleasedWhileItsExtensionIsCommitting() {
+        FeedScenario feed = new FeedScenario(1, true);
+        feed.reserve("feed", createRequest());
+        feed.scenario.dropTypes(Signal.Type.COMMITTED);
+        feed.scenario.reserve(
+                "extension",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(60));
+        feed.scenario.release("feed").getValue();
+
+        ClientCall<FeedStatus> read = feed.scenario.client.callBroker(
+                feed.scenario.getLeader("d0"),
+                "getFeed",
+                (broker, callback) -> broker.getFeed(CUSTOMER, "feed", callback));
+        feed.scenario.dropTypes();
+
+        assertThat(feed.awaitReply(read).getValue().getFeed().getReleased()).isFalse();
+    }
+
+    @Test
+    void retryAfterAFailoverWaitsForTheReleaseOfTheReplacedReservation() {
+        FeedScenario feed = new FeedScenario(1, true);
+        feed.reserve("feed", createRequest());
+        feed.reserve("other", createRequest());
+        FeedRevision revision = FeedRevision.newBuilder().setMbps(500).build();
+        ReservationRequest.Builder request = ReservationRequest.newBuilder().setReplaces("other");
+        feed.scenario.dropTypes(Signal.Type.RELEASE);
+        feed.startRevision("shrink", revision);
+        feed.scenario.reserve("replacement", request);
+        feed.scenario.crashLeader("d0");
+
+        List<ClientCall<?>> retries =
+                List.of(feed.startRevision("shrink", revision), feed.scenario.reserve("replacement", request));
+
+        assertThat(retries).noneMatch(ClientCall::isAnswered);
+        feed.scenario.finishAndExpect("feed", Reservation.Phase.RELEASED);
+        retries.forEach(ClientCall::getValue);
+    }
+
+    @Test
+    void clocksThatJumpPastTheEndOnlyDelayRestored() {
+        FeedScenario feed = new FeedScenario(1, true);
+        feed.reserve("feed", createRequest());
+        feed.cutLink("a");
+        feed.scenario.setClockOffsetMs("d0", 5 * 86_400_000L);
+        feed.repairLink("a");
+
+        feed.scenario.setClockOffsetMs("d0", 0);
+        feed.scenario.runForMs(5_000);
+
+        assertThat(feed.listEvents(Event.Type.RESTORED)).hasSize(1);
+    }
+
+    @Test
     void extensionOfBackupBeyondTheFeedBuysNoTimeTwice() {
         FeedScenario feed = new FeedScenario(2, true);
         feed.reserve("feed", createRequest());
@@ -75,6 +207,21 @@ class FeedTest {
                 .getValue();
 
         assertThat(feed.extend("second", "first").getStartS()).isEqualTo(first.getEndS());
+    }
+
+    /** It asserts nothing that the checkers do, so that its mutations test them. */
+    @Test
+    void extensionFollowsTheLastPartAfterAReplacement() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.reserve("feed", createRequest());
+        feed.extend("first", "feed");
+        feed.scenario
+                .reserve(
+                        "longer",
+                        ReservationRequest.newBuilder().setReplaces("first").setDurationS(3_600))
+                .getValue();
+
+        feed.extend("second", "feed");
     }
 
     @Test
@@ -175,14 +322,7 @@ class FeedTest {
             switch (random.nextInt(12)) {
                 case 0 -> feed.cutLink(link);
                 case 1, 2, 3 -> feed.repairLink(link);
-                case 4 ->
-                    feed.<Termination>call(
-                            member.getPath(0),
-                            (broker, callback) -> broker.terminate(
-                                    "operator",
-                                    CheckedClient.getReservationId("d0", member.getRequestId()),
-                                    "unpaid",
-                                    callback));
+                case 4 -> feed.terminateReservation(member.getPath(0), member.getRequestId());
                 case 5 -> {
                     ReservationRequest request = drawSingleChange(random, member);
                     feed.<Reservation>call("d0", (broker, callback) -> broker.reserve(CUSTOMER, id, request, callback));

@@ -147,6 +147,7 @@ public final class FeedEditor {
      * @param arrivalMs the arrival time of the record's reservation
      */
     public void selectLatestIntent(Feed before, Feed receipt, long arrivalMs) {
+        feed.setDeleted(before.getDeleted() || receipt.getDeleted());
         if (receipt.hasIntent() && receipt.getChangedMs() >= feed.getChangedMs()) {
             intent.clear().mergeFrom(receipt.getIntent());
             feed.setChangedMs(receipt.getChangedMs()).setRecoveredIntentMs(receipt.getChangedMs());
@@ -169,6 +170,7 @@ public final class FeedEditor {
         feed.setChangedMs(Math.max(feed.getChangedMs(), arrivalMs));
         feed.setReleased(revision.getRelease()
                 || (feed.getReleased() && getState().listBooked().isEmpty()));
+        feed.setDeleted(feed.getDeleted() || revision.getRelease());
         if (!groupId.isEmpty()) {
             feed.setChangedBy(Revisions.getRevisionId(revision, groupId));
         }

@@ -13,12 +13,14 @@ import java.util.stream.LongStream;
 public final class HealthReport {
     private HealthReport() {}
 
-    /** Returns the record that stores {@code state}, with an event for each change of its health. {@code cause} has the events' cause, domain and link. */
-    public static FeedRecord.Builder createRecord(FeedState state, Event cause, long nowS) {
+    /** Returns the record that stores {@code state}, with an event for each change of its health. {@code cause} has the events' cause, domain and link. {@code pastEndS} is the time that has certainly passed. */
+    public static FeedRecord.Builder createRecord(FeedState state, Event cause, long nowS, long pastEndS) {
         Feed.Builder feed = state.feed().toBuilder();
         FeedRecord.Builder record = FeedRecord.newBuilder();
         Feed.Health reported = feed.getReportedHealth();
-        Feed.Health health = state.getHealth(nowS);
+        // Clocks that have jumped past the feed's end must only delay its events.
+        boolean uncertain = !state.hasRemainingTime(nowS) && state.hasRemainingTime(pastEndS);
+        Feed.Health health = uncertain ? reported : state.getHealth(nowS);
         Event.Builder event = cause.toBuilder().setRequestId(feed.getFeedId());
         if (!cause.getCause().isEmpty() && cause.getDomain().isEmpty()) {
             event.setDomain(feed.getReportedOutage().getDomain())
@@ -30,19 +32,21 @@ public final class HealthReport {
                     && health != Feed.Health.IMPAIRED
                     && (reported == Feed.Health.IMPAIRED || !hasOutage)) {
                 record.addEvents(event.setType(Event.Type.RESTORED));
+                if (!hasOutage) {
+                    feed.clearReportedOutage();
+                }
             }
-            if (health == Feed.Health.UNPROTECTED && reported != health) {
-                record.addEvents(event.setType(Event.Type.UNPROTECTED));
-            } else if (health == Feed.Health.OK
-                    && reported == Feed.Health.UNPROTECTED
+            if (health != reported
+                    && health != Feed.Health.IMPAIRED
                     && state.getIntent().getBackupsCount() > 0) {
-                record.addEvents(event.setType(Event.Type.PROTECTED));
+                record.addEvents(
+                        event.setType(health == Feed.Health.OK ? Event.Type.PROTECTED : Event.Type.UNPROTECTED));
             }
         }
         if (!hasOutage) {
-            feed.clearReportedOutage().clearRefusedReroutes();
+            feed.clearRefusedReroutes();
         }
-        OptionalLong dueS = findDueS(state, nowS);
+        OptionalLong dueS = uncertain ? OptionalLong.of(0) : findDueS(state, health, nowS);
         if (dueS.isPresent() && !feed.hasWatch()) {
             feed.setWatch(FeedWatch.newBuilder()
                     .setStartS(state.getIntent().getStartS())
@@ -55,14 +59,21 @@ public final class HealthReport {
         return record.setFeed(feed.setReportedHealth(health));
     }
 
-    /** A reroute is due at once. Otherwise the end of an outage changes the health, and the end of its reservation earns the credit. */
-    private static OptionalLong findDueS(FeedState state, long nowS) {
+    /** A reroute is due at once. Otherwise the end of an outage or of a gap changes the health, and the end of a disrupted reservation earns the credit. */
+    private static OptionalLong findDueS(FeedState state, Feed.Health health, long nowS) {
         if (!new FeedPlanner(state, nowS).listRerouteCandidates().isEmpty()) {
             return OptionalLong.of(0);
         }
-        return state.listBooked().stream()
-                .filter(Reservations::isDisrupted)
-                .flatMapToLong(reservation -> streamEndsS(reservation, nowS))
+        return LongStream.concat(
+                        state.listBooked().stream()
+                                .filter(Reservations::isDisrupted)
+                                .flatMapToLong(reservation -> streamEndsS(reservation, nowS)),
+                        state.listBooked().stream()
+                                .mapToLong(Reservation::getStartS)
+                                .filter(startS -> health != Feed.Health.OK
+                                        && startS
+                                                > Math.max(
+                                                        nowS, state.getIntent().getStartS())))
                 .min();
     }
 

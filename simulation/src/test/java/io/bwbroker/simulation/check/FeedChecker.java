@@ -1,0 +1,215 @@
+package io.bwbroker.simulation.check;
+
+import static com.google.common.base.Verify.verify;
+
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedLeg;
+import io.bwbroker.proto.Reservation;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the extensions, releases and events of one origin's feeds. Of a feed's row it trusts only the intent and the release. */
+final class FeedChecker {
+    private final DomainModel origin;
+    private final Map<String, Feed> feedsById = new HashMap<>();
+    private final Set<String> deletedIds = new HashSet<>();
+    private final Set<String> everImpairedIds = new HashSet<>();
+
+    /** The feeds that a reader of the events takes for impaired, and for unprotected. */
+    private final Set<String> impairedIds = new HashSet<>();
+
+    private final Set<String> unprotectedIds = new HashSet<>();
+
+    FeedChecker(DomainModel origin) {
+        this.origin = origin;
+    }
+
+    void putFeed(Feed feed) {
+        feedsById.put(feed.getFeedId(), feed);
+        if (feed.getIntent().getBackupsCount() == 0) {
+            unprotectedIds.remove(feed.getFeedId());
+        }
+    }
+
+    void addEvent(Event event) {
+        String feedId = event.getFeedId().isEmpty() ? event.getRequestId() : event.getFeedId();
+        switch (event.getType()) {
+            case IMPAIRED -> {
+                impairedIds.add(feedId);
+                everImpairedIds.add(feedId);
+            }
+            case RESTORED -> {
+                verify(everImpairedIds.contains(feedId), "no IMPAIRED precedes %s", event);
+                impairedIds.remove(feedId);
+            }
+            case UNPROTECTED -> unprotectedIds.add(feedId);
+            case PROTECTED -> unprotectedIds.remove(feedId);
+            default -> {}
+        }
+    }
+
+    /** Called when the {@code DELETE} of the feed has got 200. */
+    void markDeleted(String feedId) {
+        deletedIds.add(feedId);
+        listMembers(feedId).forEach(this::checkNotDeleted);
+    }
+
+    /** {@code previous} is null for a new request. */
+    void checkReservation(Reservation previous, Reservation reservation) {
+        checkNotDeleted(reservation);
+        if (previous == null
+                && reservation.getPhase() == Reservation.Phase.UNDECIDED
+                && !reservation.getFeedId().isEmpty()) {
+            for (Reservation other : listMembers(reservation.getFeedId())) {
+                verify(
+                        !Outcomes.isPending(other)
+                                || other.equals(reservation)
+                                || (!other.getGroupId().isEmpty()
+                                        && other.getGroupId().equals(reservation.getGroupId())),
+                        "%s and %s change one feed at once",
+                        other,
+                        reservation);
+            }
+            if (reservation.getRequest().hasExtendedRequestId()) {
+                checkExtension(reservation);
+            }
+        }
+    }
+
+    private void checkNotDeleted(Reservation member) {
+        verify(
+                member.getPhase() == Reservation.Phase.RELEASED
+                        || member.getPhase() == Reservation.Phase.REFUSED
+                        // A replacement of a released reservation is recorded, and then refused.
+                        || (member.getPhase() == Reservation.Phase.UNDECIDED
+                                && member.getRequest().hasReplaces())
+                        || !deletedIds.contains(Reservations.getFeedId(member)),
+                "the DELETE of its feed got 200, but this is booked: %s",
+                member);
+    }
+
+    /**
+     * Requires that the new request {@code extension} has the sites of its leg, and continues the leg's last reservation on the same
+     * path. It may overlap only a reservation that a move has left behind after the feed's end.
+     */
+    void checkExtension(Reservation extension) {
+        List<Reservation> parts = listMembers(extension.getFeedId()).stream()
+                .filter(part -> part.getLegId().equals(extension.getLegId())
+                        && (Reservations.isUnreleased(part) || Reservations.isSettled(part)))
+                .sorted(Comparator.comparingLong(Reservation::getStartS))
+                .toList();
+        verify(!parts.isEmpty(), "%s extends a released leg", extension);
+        Feed feed = feedsById.get(extension.getFeedId());
+        FeedLeg leg = feed == null
+                ? Reservations.getLeg(parts.getFirst())
+                : FeedState.getLeg(feed.getIntent(), extension.getLegId());
+        long feedStartS =
+                feed == null ? parts.getFirst().getStartS() : feed.getIntent().getStartS();
+        long feedEndS =
+                feed == null ? parts.getFirst().getEndS() : feed.getIntent().getEndS();
+        long legEndS = 0;
+        for (Reservation part : parts) {
+            if (part.getEndS() > feedStartS && part.getStartS() <= Math.max(feedEndS, legEndS)) {
+                legEndS = Math.max(legEndS, part.getEndS());
+            }
+        }
+        // A leg without any time in the feed's interval continues at the feed's end or at its own, and overlaps
+        // nothing.
+        boolean legLeftBehind = legEndS == 0;
+        verify(
+                legLeftBehind
+                        ? List.of(feedEndS, parts.getLast().getEndS()).contains(extension.getStartS())
+                                && parts.stream().noneMatch(part -> Reservations.overlap(part, extension))
+                        : extension.getStartS() == legEndS,
+                "%s does not start at the end of %s",
+                extension,
+                parts);
+        verify(
+                Reservations.hasSites(extension, leg)
+                        && parts.stream()
+                                .filter(part -> legLeftBehind || part.getEndS() == extension.getStartS())
+                                .anyMatch(last -> extension.getMbps()
+                                                == (Reservations.isPrimary(last) ? leg.getMbps() : last.getMbps())
+                                        && (hasOutage(last, extension.getStartS(), extension.getEndS())
+                                                || !Reservations.hasSites(last, leg)
+                                                || (last.getPathList().equals(extension.getPathList())
+                                                        && !extension.getMayShareLinks()))),
+                "%s lacks the sites, bandwidth or path of %s",
+                extension,
+                parts);
+    }
+
+    /** Requires that the events so far tell each feed's health at {@code nowS}. Nothing may be in progress. */
+    void checkEvents(long nowS) {
+        feedsById.forEach((feedId, feed) -> {
+            if (feed.getReleased() || feed.getIntent().getEndS() <= nowS) {
+                return;
+            }
+            List<Reservation> booked =
+                    listMembers(feedId).stream().filter(Reservations::isBooked).toList();
+            Feed.Health health = computeHealth(feed.getIntent(), booked, nowS);
+            verify(
+                    !impairedIds.contains(feedId)
+                            || health == Feed.Health.IMPAIRED
+                            || booked.stream()
+                                    .anyMatch(
+                                            part -> hasOutage(part, Math.max(nowS, part.getStartS()), part.getEndS())),
+                    "no RESTORED follows the IMPAIRED of %s",
+                    feed);
+            verify(
+                    health == Feed.Health.IMPAIRED
+                            || unprotectedIds.contains(feedId) == (health == Feed.Health.UNPROTECTED),
+                    "the events do not report health=%s of %s",
+                    health,
+                    feed);
+        });
+    }
+
+    /** The health changes only where a reservation or an outage starts or ends, so it tries those instants. */
+    private static Feed.Health computeHealth(FeedIntent intent, List<Reservation> booked, long nowS) {
+        long startS = Math.max(nowS, intent.getStartS());
+        Set<Long> instantsS = new HashSet<>(Set.of(startS));
+        for (Reservation part : booked) {
+            instantsS.addAll(List.of(part.getStartS(), part.getEndS()));
+            part.getDisruptionsList().forEach(outage -> instantsS.add(outage.getStartS()));
+        }
+        instantsS.removeIf(timeS -> timeS < startS || timeS >= intent.getEndS());
+        boolean isProtected = true;
+        for (long timeS : instantsS) {
+            List<Reservation> working = booked.stream()
+                    .filter(part -> part.getStartS() <= timeS
+                            && timeS < part.getEndS()
+                            && !hasOutage(part, timeS, timeS + 1)
+                            && Reservations.hasSites(part, FeedState.getLeg(intent, part.getLegId())))
+                    .toList();
+            if (working.isEmpty()) {
+                return Feed.Health.IMPAIRED;
+            }
+            isProtected &= working.stream()
+                    .filter(Reservations::isPrimary)
+                    .anyMatch(primary -> working.stream()
+                            .anyMatch(backup ->
+                                    !Reservations.isPrimary(backup) && RequestChecker.areDiverse(primary, backup)));
+        }
+        return isProtected || intent.getBackupsCount() == 0 ? Feed.Health.OK : Feed.Health.UNPROTECTED;
+    }
+
+    private static boolean hasOutage(Reservation reservation, long startS, long endS) {
+        return reservation.getDisruptionsList().stream()
+                .anyMatch(outage -> Math.max(startS, outage.getStartS()) < Math.min(endS, outage.getEndS()));
+    }
+
+    private List<Reservation> listMembers(String feedId) {
+        return origin.getReservations().values().stream()
+                .filter(member -> Reservations.getFeedId(member).equals(feedId))
+                .toList();
+    }
+}
