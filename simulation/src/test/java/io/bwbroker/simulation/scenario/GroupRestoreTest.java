@@ -130,7 +130,7 @@ class GroupRestoreTest {
                     "d1",
                     "r" + index,
                     createRequest("d0", 1).toBuilder()
-                            .setStartS(FeedScenario.START_S + index % 2 * 3_600)
+                            .setStartS(FeedScenario.START_S + index % 2 * 3_600L)
                             .build());
             if (index % 100 == 99) {
                 scenario.await(call);
