@@ -66,3 +66,5 @@ gave the same message, and passed after the fix. One restart with 30% did not sh
 | Exempt evidence from the injected loss | Rejected: a congested session dropped it too. |
 | Ask every neighbour until its evidence has arrived | A peer that sends none is asked forever. That took `FlowControlTest` with 35 origins below its goodput. |
 | A closed gate keeps one request in the outbox | Built. A serving domain sends nothing more. |
+
+Signed positions and the news of a recovery are not repeated within a session either. A congested session therefore now keeps all border messages. At its buffer limit it ends, and the next one repeats them.

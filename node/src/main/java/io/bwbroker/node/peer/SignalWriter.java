@@ -2,6 +2,7 @@ package io.bwbroker.node.peer;
 
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.SignalCodec;
+import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,11 +38,18 @@ final class SignalWriter {
         batchBytes += signalBytes;
     }
 
-    /** Drops the batch if the connection is congested, before the codec has numbered any of it. */
+    /**
+     * Drops signals if the connection is congested, before the codec has numbered them. Border messages stay, because some are
+     * repeated only in a new session.
+     */
     void flush() {
         List<PeerSignal> batch = signals;
         signals = new ArrayList<>();
-        if (!batch.isEmpty() && !connection.isCongested()) {
+        if (connection.isCongested()) {
+            batch.removeIf(signal -> !(signal instanceof PeerSignal.Message(Signal message))
+                    || message.getBorderMessage().isEmpty());
+        }
+        if (!batch.isEmpty()) {
             connection.sendFrame(
                     FrameType.SIGNALS,
                     batchBytes,

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,33 @@ class NeighbourSessionsTest extends PeerTestBase {
                         .filter(signal -> !signal.getAttempt().isEmpty())
                         .toList())
                 .isEqualTo(expectedSignals));
+    }
+
+    @Test
+    void congestedSessionDeliversBorderMessage() {
+        Signal filler = Signal.newBuilder()
+                .setAttempt(ByteString.copyFrom(new byte[64 << 10]))
+                .build();
+        Signal borderMessage = Signal.newBuilder()
+                .setBorderMessage(ByteString.copyFromUtf8("evidence"))
+                .build();
+        PeerConnection connection = findConnection(leaderA, "b", "b-n0");
+
+        leaderB.pause();
+        leaderA.runOnLoop(() -> {
+            Neighbours neighbours = leaderA.network.getNeighbours();
+            for (int count = 0; count < 100; count++) {
+                neighbours.sendSignal("b", filler);
+                neighbours.flush();
+            }
+            assertThat(Objects.requireNonNull(connection).isCongested()).isTrue();
+            neighbours.sendSignal("b", borderMessage);
+            neighbours.flush();
+        });
+        leaderB.resume();
+
+        waitUntil(() -> assertThat(leaderB.signals.contains(borderMessage)).isTrue());
+        assertThat(leaderA.events).containsExactly("+b");
     }
 
     @Test
