@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads frames of the ledger for one scan. It keeps the latest blocks, because a commit follows its hold closely. */
+/** Reads frames of the ledger. It keeps the latest blocks, because a commit follows its hold closely, and bulk work reads adjacent attempts. */
 final class BlockReader {
     private static final int CACHED_BLOCK_COUNT = 64;
 
@@ -38,6 +38,11 @@ final class BlockReader {
         return frames.substring(offset + Integer.BYTES, offset + Integer.BYTES + length);
     }
 
+    boolean isCached(long position) {
+        return blocksByNumber.containsKey(getBlockNumber(position));
+    }
+
+    /** {@code position} may be in the open block only if the view never changes. */
     ByteString readFrame(long position) {
         long number = getBlockNumber(position);
         LedgerBlock block = blocksByNumber.get(number);

@@ -34,6 +34,7 @@ public final class Ledger {
 
     private final KeyValueStore store;
     private final BlockWriter blocks;
+    private final BlockReader closedBlocks;
     private final BucketCache buckets;
     private final Long2LongHashMap holdPositionsBySeq = new Long2LongHashMap(/* missingValue= */ -1);
     private final Runnable checkpointWriter = this::writeCheckpoint;
@@ -52,6 +53,7 @@ public final class Ledger {
         // This scan comes first, because it runs the deferred writes of an earlier ledger of the same store.
         legacyHolds = new History(store).listRows(Table.HOLD, Hold.parser());
         blocks = new BlockWriter(store);
+        closedBlocks = new BlockReader(store);
         buckets = new BucketCache(store);
         LedgerCheckpoint checkpoint = store.get(Table.LEDGER_CHECKPOINT.getFirstKey(), LedgerCheckpoint.parser());
         firstDecisionSeq = checkpoint == null ? header.getDecisionCount() + 1 : checkpoint.getFirstDecisionSeq();
@@ -163,13 +165,14 @@ public final class Ledger {
             onResult.accept(BlockReader.getFrame(open, position));
             return;
         }
-        ByteString key = Table.BLOCK.createKey(BlockReader.getBlockNumber(position));
         // The copy keeps a waiting lookup from retaining a whole block.
-        scheduler.scheduleRead(
-                key,
-                () -> onResult.accept(
-                        ByteString.copyFrom(BlockReader.getFrame(store.get(key, LedgerBlock.parser()), position)
-                                .asReadOnlyByteBuffer())));
+        Runnable read = () -> onResult.accept(
+                ByteString.copyFrom(closedBlocks.readFrame(position).asReadOnlyByteBuffer()));
+        if (closedBlocks.isCached(position)) {
+            read.run();
+        } else {
+            scheduler.scheduleRead(Table.BLOCK.createKey(BlockReader.getBlockNumber(position)), read);
+        }
     }
 
     private void appendCommit(LedgerChange.Committed commit) {
