@@ -71,6 +71,10 @@ public final class LocalAttempt extends DecodedAttempt {
         }
     }
 
+    public long getUpstreamNumber() {
+        return upstreamNumber;
+    }
+
     /** Returns a signal that has no other fields. */
     public AttemptSignal createPlainSignal(Signal.Type type, OfferList offers, ReceiptList receipts) {
         return new AttemptSignal(

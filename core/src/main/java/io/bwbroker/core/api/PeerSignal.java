@@ -9,6 +9,11 @@ public interface PeerSignal {
     /** Returns an upper bound of the signal's size in any encoding. */
     int getMaxBytes();
 
+    /** Returns this signal after the computation that its sender has deferred to the encoding thread, if there is any. */
+    default PeerSignal evaluate() {
+        return this;
+    }
+
     record Message(Signal toMessage) implements PeerSignal {
         @Override
         public int getMaxBytes() {

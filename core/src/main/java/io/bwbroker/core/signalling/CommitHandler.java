@@ -1,5 +1,7 @@
 package io.bwbroker.core.signalling;
 
+import java.util.function.Supplier;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.AttemptSignal;
@@ -31,27 +33,32 @@ record CommitHandler(
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
         Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding()) {
-            if (!isOwnVote(participation, offers)) {
+            Vote vote = getVote(participation, offers);
+            if (offers.getFirstMac() != vote.getOffers().getFirstMac()) {
                 sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
-            appendCommit(participation, offers, ReceiptSealer.limitSize(receipts), null, false);
+            ReceiptList upstreamReceipts = ReceiptSealer.limitSize(receipts);
+            appendCommit(participation, vote.getDownstreamOffers(), addOwnReceipt(local, upstreamReceipts, vote::getReceipt), null, false);
         }
         forwardCommit(local);
     }
 
-    /** {@code decided} is null unless this domain is the origin. The price is that of the hold, whatever {@code offers} says of it. */
-    void appendCommit(
-            Participation participation,
-            OfferList offers,
-            ReceiptList upstreamReceipts,
-            @Nullable Reservation decided,
-            boolean derivable) {
+    /** Appends the origin's commit. {@code offers} starts with its own. */
+    void appendDecision(Participation participation, OfferList offers, Reservation decided, boolean derivable) {
+        LocalAttempt local = participation.local;
+        OfferList downstreamOffers = offers.dropFirst();
+        ReceiptList receipts = addOwnReceipt(local, ReceiptList.EMPTY, () -> commitReceipts.createReceipt(local, participation.hold, downstreamOffers, decided));
+        appendCommit(participation, downstreamOffers, receipts, decided, derivable);
+    }
+
+    /** {@code decided} is null unless this domain is the origin. */
+    private void appendCommit(Participation participation, OfferList downstreamOffers, ReceiptList receipts, @Nullable Reservation decided, boolean derivable) {
         if (participation.hold.getExtension().hasContext()) {
             releases.releaseIfUntracked(participation.hold.toHold());
         }
-        participation.receipts = addOwnReceipt(participation, offers.dropFirst(), upstreamReceipts, decided);
-        participation.downstreamOffers = offers.dropFirst();
+        participation.receipts = receipts;
+        participation.downstreamOffers = downstreamOffers;
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
         LoggedCommit commit = RecordCodec.encodeCommit(
@@ -109,22 +116,14 @@ record CommitHandler(
     }
 
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
-    private boolean isOwnVote(Participation participation, OfferList offers) {
-        return participation.vote.equals(offers)
-                || offers.getFirstMac() == signer.computeMac(participation.hold, offers.dropFirst());
+    private Vote getVote(Participation participation, OfferList offers) {
+        Vote last = participation.vote;
+        return last != null && last.getOffers().equals(offers) ? last : new Vote(signer, commitReceipts, participation.local, participation.hold, offers.dropFirst());
     }
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */
-    private ReceiptList addOwnReceipt(
-            Participation participation,
-            OfferList downstreamOffers,
-            ReceiptList upstreamReceipts,
-            @Nullable Reservation decided) {
-        if (participation.local.isLast()) {
-            return upstreamReceipts;
-        }
-        return upstreamReceipts.withReceipt(
-                commitReceipts.createReceipt(participation.local, participation.hold, downstreamOffers, decided));
+    private static ReceiptList addOwnReceipt(LocalAttempt local, ReceiptList upstreamReceipts, Supplier<ByteString> ownReceipt) {
+        return local.isLast() ? upstreamReceipts : upstreamReceipts.withReceipt(ownReceipt.get());
     }
 
     /** Rule 5: an attempt that has left memory is answered from its attempt record, even after release or expiry. */

@@ -22,7 +22,7 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
     /** Per receipt, because the receipts of a path must fit in {@link ReceiptSealer#MAX_LIST_BYTES}. */
     private static final long MAX_RELEASED_ID_COUNT = 16;
 
-    /** {@code reservation} is null unless this domain is the origin. */
+    /** {@code reservation} is null unless this domain is the origin. With null it reads no state, so any thread may call it. */
     ByteString createReceipt(
             LocalAttempt local, LoggedHold hold, List<Offer> downstreamOffers, @Nullable Reservation reservation) {
         return sealer.sealCommit(local.key(), downstreamOffers, createContent(local, hold, reservation));

@@ -103,13 +103,10 @@ final class HoldHandler {
         }
     }
 
-    /** Returns the offers that it has sent. */
-    OfferList sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
-        // The origin's vote never leaves the domain.
-        long mac = local.isOrigin() ? 0 : signer.computeMac(hold, downstreamOffers);
-        OfferList vote = hold.getOffer().createVote(mac, downstreamOffers);
-        sender.sendUpstream(local, local.createPlainSignal(Signal.Type.HELD, vote, ReceiptList.EMPTY));
-        return vote;
+    Vote sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
+Vote vote = new Vote(signer, receipts, local, hold, downstreamOffers);
+sender.sendUpstream(local, vote);
+return vote;
     }
 
     /** Rule 1: the hold stays until the origin aborts. */

@@ -119,7 +119,7 @@ public final class Participant implements NeighbourListener {
     public void decideAttempt(LocalAttempt local, List<Offer> offers, Reservation decided, boolean derivable) {
         Participation participation =
                 Objects.requireNonNull(participations.find(local.getAttemptKey()), "the origin has no hold");
-        commits.appendCommit(participation, OfferList.copyOf(offers), ReceiptList.EMPTY, decided, derivable);
+        commits.appendDecision(participation, OfferList.copyOf(offers), decided, derivable);
 
         holds.scheduleQueueCheck();
     }

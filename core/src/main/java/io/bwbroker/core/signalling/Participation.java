@@ -18,8 +18,9 @@ final class Participation {
     /** The entry with this domain's latest record for the attempt. */
     PendingEntry entry;
 
-    /** The offers of the last {@code HELD} from this leader. */
-    OfferList vote = OfferList.EMPTY;
+    /** The last {@code HELD} from this leader. */
+    @Nullable
+    Vote vote;
 
     /** Non-null once the commit record is appended. */
     @Nullable

@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.AttemptSignal;
@@ -67,10 +68,11 @@ final class SignalSender {
         sendUpstream(local, AttemptSignal.fromMessage(signal));
     }
 
-    void sendUpstream(LocalAttempt local, AttemptSignal signal) {
+    /** {@code signal} evaluates to an {@link AttemptSignal}. */
+    void sendUpstream(LocalAttempt local, PeerSignal signal) {
         relayedSignals.markAnswered(local);
         if (local.isOrigin()) {
-            scheduler.enqueue(() -> origin.onUpstreamSignal(signal));
+            scheduler.enqueue(() -> origin.onUpstreamSignal((AttemptSignal) signal.evaluate()));
         } else {
             environment.sendSignal(local.getUpstreamDomain(), signal);
         }

@@ -46,11 +46,13 @@ public record AttemptSignal(
                 : extension;
     }
 
-    /** An offer or a receipt takes at most twice as many bytes in protobuf. */
     @Override
     public int getMaxBytes() {
-        return isPlain()
-                ? MAX_FIXED_BYTES + attempt.bytes.length + 2 * (offers.getByteCount() + receipts.bytes.length)
-                : extension.getSerializedSize();
+        return isPlain() ? getMaxPlainBytes(attempt, offers.getByteCount() + receipts.bytes.length) : extension.getSerializedSize();
+    }
+
+    /** {@code flatBytes} is the size of the offers and receipts, which take at most twice as many bytes in protobuf. */
+    public static int getMaxPlainBytes(AttemptKey attempt, int flatBytes) {
+        return MAX_FIXED_BYTES + attempt.bytes.length + 2 * flatBytes;
     }
 }

@@ -197,7 +197,7 @@ public final class OfferList extends AbstractList<Offer> {
         return List.copyOf(this).hashCode();
     }
 
-    int getByteCount() {
+    public int getByteCount() {
         return bytes.length - offset;
     }
 

@@ -60,10 +60,9 @@ public final class SignalCodec {
         }
         FrameWriter frame = new FrameWriter(signals.size());
         for (int i = 0; i < signals.size(); i++) {
-            if (!(signals.get(i) instanceof AttemptSignal signal
-                    && signal.isPlain()
-                    && writeNumberedSignal(signal, frame))) {
-                frame.writeFullSignal(signals.get(i).toMessage());
+            PeerSignal signal = signals.get(i).evaluate();
+if (!(signal instanceof AttemptSignal plain && plain.isPlain() && writeNumberedSignal(plain, frame))) {
+frame.writeFullSignal(signal.toMessage());
             }
         }
         if (reportedCount != received.getCount()) {
