@@ -1,5 +1,6 @@
 package io.bwbroker.core.api;
 
+import java.util.List;
 import io.bwbroker.proto.Signal;
 
 /** Receives what happens on the sessions between this domain's leader and its neighbours' leaders. */
@@ -13,7 +14,8 @@ public interface NeighbourListener {
     /** {@code domainId} is authenticated by the sender's certificate. Nothing in {@code signal} is trusted. */
     void onSignal(String domainId, Signal signal);
 
-    default void onSignal(String domainId, PeerSignal signal) {
-        onSignal(domainId, signal.toMessage());
+    /** Receives the signals of one frame, in order. */
+    default void onSignals(String domainId, List<PeerSignal> signals) {
+        signals.forEach(signal -> onSignal(domainId, signal.toMessage()));
     }
 }

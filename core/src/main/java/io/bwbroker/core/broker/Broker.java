@@ -289,14 +289,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
-    public void onSignal(String neighbourId, PeerSignal signal) {
-        // The hottest call, so it allocates no lambda for runAsLeader.
-        Leadership leader = leadership;
-        if (leader != null && signal instanceof AttemptSignal plain && plain.isPlain()) {
-            leader.participant.onAttemptSignal(neighbourId, plain);
-            leader.scheduler.runTasks();
-        } else {
-            onSignal(neighbourId, signal.toMessage());
+    public void onSignals(String neighbourId, List<PeerSignal> signals) {
+        runAsLeader(leader -> leader.participant.prefetchParticipations(signals));
+        for (PeerSignal signal : signals) {
+            // The hottest call, so it allocates no lambda for runAsLeader.
+            Leadership leader = leadership;
+            if (leader != null && signal instanceof AttemptSignal plain && plain.isPlain()) {
+                leader.participant.onAttemptSignal(neighbourId, plain);
+                leader.scheduler.runTasks();
+            } else {
+                onSignal(neighbourId, signal.toMessage());
+            }
         }
     }
 

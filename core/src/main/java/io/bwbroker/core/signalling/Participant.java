@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
@@ -216,6 +217,11 @@ public final class Participant implements NeighbourListener {
     @Override
     public void onSignal(String neighbourId, Signal signal) {
         onAttemptSignal(neighbourId, AttemptSignal.fromMessage(signal));
+    }
+
+    /** As {@link ParticipationTable#prefetch}. */
+    public void prefetchParticipations(List<PeerSignal> signals) {
+        participations.prefetch(signals);
     }
 
     public void onAttemptSignal(String neighbourId, AttemptSignal signal) {

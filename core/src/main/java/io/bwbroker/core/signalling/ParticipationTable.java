@@ -1,5 +1,7 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.AttemptKey;
@@ -17,6 +19,9 @@ final class ParticipationTable {
     private final Map<AttemptKey, Participation> participationsByKey = new LinkedHashMap<>();
     private final Scheduler scheduler;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from eliminating the loads of prefetch.
+    private long prefetchSink;
+
     ParticipationTable(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -24,6 +29,18 @@ final class ParticipationTable {
     @Nullable
     Participation find(AttemptKey attemptKey) {
         return participationsByKey.get(attemptKey);
+    }
+
+    /**
+     * Loads the participations of {@code signals} into the processor's cache, and changes nothing else. In this short loop the cache misses
+     * of several signals overlap, whereas each handler would wait for its own. See journal/state-thread.md.
+     */
+    void prefetch(List<PeerSignal> signals) {
+        for (int i = 0; i < signals.size(); i++) {
+            if (signals.get(i) instanceof AttemptSignal signal && find(signal.attempt()) instanceof Participation participation) {
+                prefetchSink += participation.local.getDomainCount() + participation.hold.getLoad().mbps();
+            }
+        }
     }
 
     boolean contains(LocalAttempt local) {

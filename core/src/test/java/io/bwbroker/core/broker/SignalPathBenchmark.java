@@ -212,9 +212,7 @@ public final class SignalPathBenchmark {
                 reserve();
             }
             for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
-                for (PeerSignal signal : getSession(frame.senderId).codec.decodeSignals(frame.payload)) {
-                    broker.onSignal(frame.senderId, signal);
-                }
+                broker.onSignals(frame.senderId, getSession(frame.senderId).codec.decodeSignals(frame.payload));
             }
             broker.runTimers();
             for (Session session : sessions.values()) {

@@ -194,9 +194,7 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
         List<PeerSignal> signals = peerConnection.getSignalCodec().decodeSignals(payload);
         return () -> {
             acceptSessionFrame(peerConnection, type);
-            for (int i = 0; i < signals.size(); i++) {
-                owner.getListener().onSignal(domainId, signals.get(i));
-            }
+            owner.getListener().onSignals(domainId, signals);
         };
     }
 
