@@ -40,7 +40,7 @@ public final class OfferSigner {
         return computeMac(attempt, OfferList.copyOf(List.of(offer)), OfferList.copyOf(downstreamOffers));
     }
 
-    private long computeMac(ByteString attempt, OfferList offer, OfferList downstreamOffers) {
+    long computeMac(ByteString attempt, OfferList offer, OfferList downstreamOffers) {
         // Guava hashes one array much faster than a sequence of values.
         FlatBuffer input = new FlatBuffer(
                 new byte

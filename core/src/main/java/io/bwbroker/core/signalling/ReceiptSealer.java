@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import io.bwbroker.core.model.codec.OfferList;
 import com.google.common.hash.HashFunction;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
@@ -39,6 +40,7 @@ public final class ReceiptSealer {
     private static final byte COMMIT_KIND = 0;
     private static final byte HOLD_KIND = 1;
     private static final byte RELEASE_KIND = 2;
+private static final OfferList UNPRICED_OFFER = OfferList.copyOf(List.of(Offer.getDefaultInstance()));
 
     private final OfferSigner signer;
     private final ByteString key;
@@ -111,7 +113,7 @@ public final class ReceiptSealer {
 
     /** The result must stay secret, because it is also the MAC of an offer without a price. */
     private long computeSubject(ByteString attempt, List<Offer> downstreamOffers) {
-        return signer.computeMac(attempt, Offer.getDefaultInstance(), downstreamOffers);
+        return signer.computeMac(attempt, UNPRICED_OFFER, OfferList.copyOf(downstreamOffers));
     }
 
     private ByteString sealReceipt(byte kind, long subject, MessageLite receipt) {

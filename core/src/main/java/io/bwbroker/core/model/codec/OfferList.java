@@ -25,6 +25,15 @@ public final class OfferList extends AbstractList<Offer> {
     private static final int OFFER_BYTES = FlatOfferEncoder.BLOCK_LENGTH;
     private static final int TIER_BYTES = FlatTierEncoder.BLOCK_LENGTH;
 
+    // The offsets of the fields. The generated decoders would be allocated for every offer and tier.
+    private static final int PRICE = FlatOfferEncoder.priceMicrosEncodingOffset();
+    private static final int USAGE = FlatOfferEncoder.usageMicrosEncodingOffset();
+    private static final int MAC = FlatOfferEncoder.macEncodingOffset();
+    private static final int CARRIED = FlatOfferEncoder.carriedMicrosEncodingOffset();
+    private static final int TIER_COUNT = FlatOfferEncoder.tierCountEncodingOffset();
+    private static final int MIN_NOTICE = FlatTierEncoder.minNoticeSEncodingOffset();
+    private static final int REFUND_PERCENT = FlatTierEncoder.refundPercentEncodingOffset();
+
     /** The offers reach from {@code offset} to the end. */
     final byte[] bytes;
 
@@ -71,7 +80,7 @@ public final class OfferList extends AbstractList<Offer> {
     static OfferList wrapBytes(byte[] bytes) {
         int count = 0;
         for (int position = 0; position < bytes.length; count++) {
-            long tierBytes = (long) decodeOffer(bytes, position).tierCount() * TIER_BYTES;
+            long tierBytes = (long) getInt(bytes, position + TIER_COUNT) * TIER_BYTES;
             position = (int)
                     (Objects.checkFromIndexSize((long) position + OFFER_BYTES, tierBytes, bytes.length) + tierBytes);
         }
@@ -85,22 +94,17 @@ public final class OfferList extends AbstractList<Offer> {
 
     @Override
     public Offer get(int index) {
-        FlatOfferDecoder decoder = findOffer(index);
-        Offer.Builder offer = Offer.newBuilder()
-                .setPriceMicros(decoder.priceMicros())
-                .setUsageMicros(decoder.usageMicros())
-                .setMac(decoder.mac())
-                .setCarriedMicros(decoder.carriedMicros());
-        for (int tierIndex = 0; tierIndex < decoder.tierCount(); tierIndex++) {
-            FlatTierDecoder tier = decodeTier(decoder, tierIndex);
-            offer.addRefundTiers(
-                    RefundTier.newBuilder().setMinNoticeS(tier.minNoticeS()).setRefundPercent(tier.refundPercent()));
-        }
-        return offer.build();
+        int position = findPosition(index);
+Offer.Builder offer = Offer.newBuilder().setPriceMicros(getLong(bytes, position + PRICE)).setUsageMicros(getLong(bytes, position + USAGE))
+.setMac(getLong(bytes, position + MAC)).setCarriedMicros(getLong(bytes, position + CARRIED));
+for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+offer.addRefundTiers(RefundTier.newBuilder().setMinNoticeS(getLong(bytes, tier + MIN_NOTICE)).setRefundPercent(getInt(bytes, tier + REFUND_PERCENT)));
+}
+return offer.build();
     }
 
     public long getPriceMicros(int index) {
-        return findOffer(index).priceMicros();
+        return getLong(bytes, findPosition(index) + PRICE);
     }
 
     public long[] listPricesMicros() {
@@ -110,19 +114,15 @@ public final class OfferList extends AbstractList<Offer> {
     }
 
     void copyPricesMicros(long[] target, int firstIndex) {
-        for (int index = 0, position = offset; index < count; index++) {
-            FlatOfferDecoder offer = decodeOffer(bytes, position);
-            target[firstIndex + index] = offer.priceMicros();
-            position = getEnd(offer);
-        }
+        for (int index = 0, position = offset; index < count; index++, position = getEnd(position)) { target[firstIndex + index] = getLong(bytes, position + PRICE); }
     }
 
     public long getFirstMac() {
-        return findOffer(0).mac();
+        return getLong(bytes, findPosition(0) + MAC);
     }
 
     public OfferList dropFirst() {
-        return new OfferList(bytes, getEnd(findOffer(0)), count - 1);
+        return new OfferList(bytes, getEnd(findPosition(0)), count - 1);
     }
 
     /** Returns this list with other amounts in its first offer. */
@@ -141,24 +141,16 @@ public final class OfferList extends AbstractList<Offer> {
 
     /** Returns whether every amount and refund tier is within its limits. */
     public boolean isInRange() {
-        for (int position = offset; position < bytes.length; ) {
-            FlatOfferDecoder offer = decodeOffer(bytes, position);
-            if (offer.carriedMicros() < 0
-                    || offer.carriedMicros() > offer.usageMicros()
-                    || offer.usageMicros() > offer.priceMicros()
-                    || offer.priceMicros() > Limits.MAX_PRICE_MICROS
-                    || offer.tierCount() > Limits.MAX_REFUND_TIERS) {
-                return false;
-            }
-            for (int tierIndex = 0; tierIndex < offer.tierCount(); tierIndex++) {
-                int percent = decodeTier(offer, tierIndex).refundPercent();
-                if (percent < 0 || percent > 100) {
-                    return false;
-                }
-            }
-            position = getEnd(offer);
-        }
-        return true;
+for (int position = offset; position < bytes.length; position = getEnd(position)) {
+long carriedMicros = getLong(bytes, position + CARRIED);
+long usageMicros = getLong(bytes, position + USAGE);
+long priceMicros = getLong(bytes, position + PRICE);
+if (carriedMicros < 0 || carriedMicros > usageMicros || usageMicros > priceMicros || priceMicros > Limits.MAX_PRICE_MICROS || getInt(bytes, position + TIER_COUNT) > Limits.MAX_REFUND_TIERS) { return false; }
+for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+int percent = getInt(bytes, tier + REFUND_PERCENT);
+if (percent < 0 || percent > 100) { return false; }
+}}
+return true;
     }
 
     /** Returns an upper bound of the bytes that {@link #writeMacInput} writes. */
@@ -170,11 +162,10 @@ public final class OfferList extends AbstractList<Offer> {
     public int writeMacInput(FlatBuffer output, int outputOffset) {
         int next = outputOffset;
         for (int position = offset; position < bytes.length; ) {
-            FlatOfferDecoder offer = decodeOffer(bytes, position);
-            int carriedOffset = position + FlatOfferDecoder.carriedMicrosEncodingOffset();
-            next = copyRange(position, carriedOffset, output, next);
-            position = getEnd(offer);
-            if (offer.carriedMicros() == 0) {
+            int carriedOffset = position + CARRIED;
+next = copyRange(position, carriedOffset, output, next);
+position = getEnd(position);
+if (getLong(bytes, carriedOffset) == 0) {
                 next = copyRange(carriedOffset + Long.BYTES, position, output, next);
             } else {
                 // No count of tiers is negative, so an offer without the field keeps the MAC that is stored for it.
@@ -216,23 +207,16 @@ public final class OfferList extends AbstractList<Offer> {
         return new FlatOfferEncoder().wrap(new FlatBuffer(bytes), offset);
     }
 
-    private FlatOfferDecoder findOffer(int index) {
-        int position = offset;
-        for (int remaining = Objects.checkIndex(index, count); remaining > 0; remaining--) {
-            position = getEnd(decodeOffer(bytes, position));
-        }
-        return decodeOffer(bytes, position);
-    }
+    private int findPosition(int index) {
+int position = offset;
+for (int remaining = Objects.checkIndex(index, count); remaining > 0; remaining--) { position = getEnd(position); }
+return position;
+}
 
-    private static FlatOfferDecoder decodeOffer(byte[] bytes, int position) {
-        return new FlatOfferDecoder().wrap(new FlatBuffer(bytes), position, OFFER_BYTES, 0);
-    }
+/** Returns the end of the offer at {@code position}. */
+private int getEnd(int position) { return position + OFFER_BYTES + getInt(bytes, position + TIER_COUNT) * TIER_BYTES; }
 
-    private static FlatTierDecoder decodeTier(FlatOfferDecoder offer, int index) {
-        return new FlatTierDecoder().wrap(offer.buffer(), offer.limit() + index * TIER_BYTES, TIER_BYTES, 0);
-    }
+private static int getInt(byte[] bytes, int index) { return new FlatBuffer(bytes).getInt(index, ByteOrder.LITTLE_ENDIAN); }
 
-    private static int getEnd(FlatOfferDecoder offer) {
-        return offer.limit() + offer.tierCount() * TIER_BYTES;
-    }
+private static long getLong(byte[] bytes, int index) { return new FlatBuffer(bytes).getLong(index, ByteOrder.LITTLE_ENDIAN); }
 }
