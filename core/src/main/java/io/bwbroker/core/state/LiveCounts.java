@@ -1,5 +1,7 @@
 package io.bwbroker.core.state;
 
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongCounterMap;
 import io.bwbroker.core.model.codec.Load;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +13,7 @@ public final class LiveCounts {
     private static final long SECONDS_PER_DAY = 86_400;
 
     private static final class PayerCounts {
-        final NavigableMap<Long, Integer> countsByEndDay = new TreeMap<>();
+        final Long2LongCounterMap countsByEndDay = new Long2LongCounterMap(/* initialValue= */ 0);
         int count;
     }
 
@@ -34,7 +36,7 @@ public final class LiveCounts {
         long endDay = load.endS() / SECONDS_PER_DAY;
         if (sign != 0 && endDay > prunedDay) {
             PayerCounts counts = countsByPayer.computeIfAbsent(load.payerKey(), _ -> new PayerCounts());
-            counts.countsByEndDay.merge(endDay, sign, (count, change) -> count + change == 0 ? null : count + change);
+            counts.countsByEndDay.addAndGet(endDay, sign);
             counts.count += sign;
             totalCount += sign;
         }
@@ -44,11 +46,11 @@ public final class LiveCounts {
     void prune(long horizonS) {
         prunedDay = Math.max(prunedDay, horizonS / SECONDS_PER_DAY);
         for (PayerCounts counts : countsByPayer.values()) {
-            Map<Long, Integer> ended = counts.countsByEndDay.headMap(prunedDay, true);
-            int endedCount = ended.values().stream().mapToInt(Integer::intValue).sum();
-            ended.clear();
-            counts.count -= endedCount;
-            totalCount -= endedCount;
+            LongStream.Builder endDays = LongStream.builder();
+counts.countsByEndDay.forEach((endDay, _) -> endDays.add(endDay));
+int endedCount = (int) endDays.build().filter(endDay -> endDay <= prunedDay).map(counts.countsByEndDay::remove).sum();
+counts.count -= endedCount;
+totalCount -= endedCount;
         }
         countsByPayer.values().removeIf(counts -> counts.count == 0);
     }
