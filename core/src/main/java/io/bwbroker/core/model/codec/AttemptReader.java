@@ -119,7 +119,17 @@ final class AttemptReader {
         return new String(bytes, getStart(requestId), getLength(requestId), StandardCharsets.ISO_8859_1);
     }
 
-    /** Returns the size of the links with their tags. */
+    int hashReservationId() {
+return extendHash(31 * extendHash(31 * extendHash(0, firstDomain) + '/', customer) + '/', requestId);
+}
+
+private int extendHash(int prefixHash, int string) {
+int hash = prefixHash;
+for (int index = getStart(string), end = index + getLength(string); index < end; index++) { hash = 31 * hash + bytes[index]; }
+return hash;
+}
+
+/** Returns the size of the links with their tags. */
     int getLinkFieldBytes() {
         return customer - firstLink;
     }

@@ -16,7 +16,9 @@ public class DecodedAttempt {
     final AttemptReader fields;
     private final int index;
     private final boolean canonical;
-    private final String upstreamDomain;
+    private final int reservationHash;
+private final String origin;
+private final String upstreamDomain;
     private final String downstreamDomain;
     private final String ingress;
     private final String egress;
@@ -27,7 +29,9 @@ public class DecodedAttempt {
         this.fields = fields;
         this.index = index;
         this.canonical = canonical;
-        upstreamDomain = fields.getDomain(index - 1);
+        reservationHash = fields.hashReservationId();
+origin = fields.getDomain(0);
+upstreamDomain = fields.getDomain(index - 1);
         downstreamDomain = fields.getDomain(index + 1);
         ingress = fields.getLink(index - 1);
         egress = fields.getLink(index);
@@ -38,7 +42,9 @@ public class DecodedAttempt {
         fields = other.fields;
         index = other.index;
         canonical = other.canonical;
-        upstreamDomain = other.upstreamDomain;
+        reservationHash = other.reservationHash;
+origin = other.origin;
+upstreamDomain = other.upstreamDomain;
         downstreamDomain = other.downstreamDomain;
         ingress = other.ingress;
         egress = other.egress;
@@ -117,7 +123,7 @@ public class DecodedAttempt {
     }
 
     public final String getOrigin() {
-        return fields.getDomain(0);
+        return origin;
     }
 
     /** Returns the empty string at the origin. */
@@ -185,7 +191,10 @@ public class DecodedAttempt {
         return Identifiers.createReservationId(getOrigin(), getCustomer(), getRequestId());
     }
 
-    public final String getAttemptId() {
+    /** Returns the {@link String#hashCode} of {@link #getReservationId}. The ledger stores it, which is safe because Java specifies it. */
+public final int getReservationHash() { return reservationHash; }
+
+public final String getAttemptId() {
         return formatAttemptId(getOrigin(), fields.term, fields.sequence);
     }
 

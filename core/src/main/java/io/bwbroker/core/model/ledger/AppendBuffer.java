@@ -10,43 +10,35 @@ import java.util.Arrays;
 final class AppendBuffer {
     private static final int MAX_VARINT_BYTES = 10;
 
-    private ByteBuffer bytes;
+    private byte[] bytes;
+private int size;
 
-    AppendBuffer(int capacity) {
-        bytes = ByteBuffer.allocate(capacity);
-    }
+AppendBuffer(int capacity) { bytes = new byte[capacity]; }
 
-    int getSize() {
-        return bytes.position();
-    }
+int getSize() { return size; }
 
-    ByteString getContent() {
-        return UnsafeByteOperations.unsafeWrap(bytes.array(), 0, bytes.position());
-    }
+ByteString getContent() { return UnsafeByteOperations.unsafeWrap(bytes, 0, size); }
 
-    void appendBytes(ByteString content) {
-        content.copyTo(reserveBytes(content.size()));
-    }
-
-    void appendInt(int value) {
-        reserveBytes(Integer.BYTES).putInt(value);
-    }
-
-    /** Appends {@code value} as protobuf's {@code sint64}. */
-    void appendSignedVarint(long value) {
-        ByteBuffer output = reserveBytes(MAX_VARINT_BYTES);
-        long remainder = CodedOutputStream.encodeZigZag64(value);
-        for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-            output.put((byte) (remainder | 0x80));
-        }
-        output.put((byte) remainder);
-    }
-
-    private ByteBuffer reserveBytes(int byteCount) {
-        if (bytes.remaining() < byteCount) {
-            int capacity = Math.max(2 * bytes.capacity(), bytes.position() + byteCount);
-            bytes = ByteBuffer.wrap(Arrays.copyOf(bytes.array(), capacity)).position(bytes.position());
-        }
-        return bytes;
-    }
+void appendBytes(ByteString content) {
+reserveBytes(content.size());
+content.copyTo(bytes, size);
+size += content.size();
 }
+
+/** Appends {@code value} in big-endian order. */
+void appendInt(int value) {
+reserveBytes(Integer.BYTES);
+for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) { bytes[size++] = (byte) (value >>> shift); }
+}
+
+/** Appends {@code value} as protobuf's {@code sint64}. */
+void appendSignedVarint(long value) {
+reserveBytes(MAX_VARINT_BYTES);
+long remainder = CodedOutputStream.encodeZigZag64(value);
+for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) { bytes[size++] = (byte) (remainder | 0x80); }
+bytes[size++] = (byte) remainder;
+}
+
+private void reserveBytes(int byteCount) {
+if (bytes.length - size < byteCount) { bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + byteCount)); }
+} }

@@ -28,7 +28,7 @@ final class BucketCache {
         private final ByteString key;
         private final AppendBuffer rows = new AppendBuffer(0);
         private final BitSet usedOffsets = new BitSet(Index.BUCKET_SIZE);
-        private long[] lastRow;
+        private final long[] lastRow;
         private boolean changed;
 
         private Bucket(Index index, String name, int term, long seq, ByteString storedRows) {
@@ -55,7 +55,7 @@ final class BucketCache {
 
         private void setLastRow(long[] row) {
             usedOffsets.set(Index.getOffsetInBucket(row[Index.SEQ]));
-            lastRow = row;
+            System.arraycopy(row, 0, lastRow, 0, lastRow.length);
         }
 
         private IndexBucket toMessage() {
@@ -98,7 +98,9 @@ final class BucketCache {
         Bucket bucket = findCachedBucket(index, name, term, seq);
         if (bucket == null) {
             evictBuckets();
-            IndexBucket stored = store.get(index.createKey(name, term, seq), IndexBucket.parser());
+            // The rows of the other indexes are added in ascending order, so no row precedes the first seq of a bucket.
+boolean empty = index != Index.ATTEMPTS && Index.getOffsetInBucket(seq) == 0;
+IndexBucket stored = empty ? null : store.get(index.createKey(name, term, seq), IndexBucket.parser());
             bucket = new Bucket(index, name, term, seq, stored == null ? ByteString.EMPTY : stored.getRows());
             bucketsByKey.put(bucket.key, bucket);
         }

@@ -121,7 +121,7 @@ final class CommitReader {
             }
             return true;
         });
-        int hash = Index.hashReservation(reservationId.split("/", 3));
+        int hash = reservationId.hashCode();
         scanSummaries(0, summary -> {
             if (summary.getMaxEndS() > endsAfterS) {
                 addLedgerHolds(summary, hash, endsAfterS, candidates);

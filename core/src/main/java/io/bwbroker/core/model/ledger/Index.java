@@ -69,10 +69,7 @@ enum Index {
         return ATTEMPTS.createKey(attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
     }
 
-    /** Hashes the origin, customer and request ID of a reservation. The result is stored, which is safe because Java specifies it. */
-    static int hashReservation(String... parts) {
-        return Arrays.hashCode(parts);
-    }
+    
 
     /** Visits the rows from {@code fromSeq} on, as {@link #scanBucket} does. */
     boolean scanRows(KeyValueView view, String name, long fromSeq, Predicate<long[]> visitor) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.ledger;
 
+import java.util.stream.LongStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.bwbroker.core.model.codec.DecodedAttempt;
@@ -202,20 +203,20 @@ public final class Ledger {
         } else {
             buckets.addRow(bucket, attempt.getSequence(), holdPosition, commitPosition);
         }
-        addToSummary(commit, Index.hashReservation(attempt.getOrigin(), attempt.getCustomer(), attempt.getRequestId()));
+        addToSummary(commit);
     }
 
     private void addRow(Index index, String name, long... row) {
         buckets.addRow(buckets.getBucket(index, name, 0, row[Index.SEQ]), row);
     }
 
-    private void addToSummary(LedgerChange.Committed commit, int reservationHash) {
+    private void addToSummary(LedgerChange.Committed commit) {
         if (reservationHashes.getSize() == 0) {
             summary.clear().setFirstSeq(commit.chargeSeq());
         }
         summary.setMaxEndS(
                 Math.max(summary.getMaxEndS(), commit.hold().getLoad().endS()));
-        reservationHashes.appendInt(reservationHash);
+        reservationHashes.appendInt(commit.hold().getAttempt().getReservationHash());
         if (Index.getOffsetInBucket(commit.chargeSeq() + 1) == 0) {
             writeSummary();
             reservationHashes = new AppendBuffer(Index.BUCKET_SIZE * Integer.BYTES);
@@ -250,14 +251,11 @@ public final class Ledger {
             buckets.writeChanges();
             writeSummary();
             store.put(Table.OPEN_BLOCK.getFirstKey(), blocks.getOpenBlock());
-            store.put(
-                    Table.LEDGER_CHECKPOINT.getFirstKey(),
-                    LedgerCheckpoint.newBuilder()
-                            .setFirstDecisionSeq(firstDecisionSeq)
-                            .addAllHoldPositions(holdPositionsBySeq.values().stream()
-                                    .sorted()
-                                    .toList())
-                            .build());
+            LongStream.Builder positions = LongStream.builder();
+holdPositionsBySeq.forEachLong((_, position) -> positions.add(position));
+LedgerCheckpoint.Builder checkpoint = LedgerCheckpoint.newBuilder().setFirstDecisionSeq(firstDecisionSeq);
+positions.build().sorted().forEach(checkpoint::addHoldPositions);
+store.put(Table.LEDGER_CHECKPOINT.getFirstKey(), checkpoint.build());
         }
     }
 }
