@@ -50,7 +50,7 @@ final class GroupConnections implements GroupTransport {
         }
         PeerConnection connection = findConnection(memberIndex);
         if (connection != null) {
-            connection.sendFrame(FrameType.GROUP_MESSAGE, message);
+            connection.sendFrame(FrameType.GROUP_MESSAGE, message.remaining(), () -> message);
         }
     }
 

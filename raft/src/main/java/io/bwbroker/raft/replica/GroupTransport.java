@@ -22,7 +22,7 @@ public interface GroupTransport {
 
     void setListener(Listener listener);
 
-    /** Writes {@code message} to the socket at once, or drops it if the member is not connected. */
+    /** Writes {@code message} to the socket at once, or drops it if the member is not connected. The caller must not modify it afterwards. */
     void send(int memberIndex, ByteBuffer message);
 
     /** Closes a connection that the caller has found silent, so that a new one is opened. */

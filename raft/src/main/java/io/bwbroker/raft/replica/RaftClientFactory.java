@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import java.util.function.IntSupplier;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -51,12 +52,13 @@ final class RaftClientFactory {
             List.of("commit-latency", "election-latency", "fetch-records", "append-records", "poll-idle-ratio");
 
     /** Allocates a buffer per batch instead of retaining buffers of the 8 MiB maximum. The library grows it on demand. */
-    private static final class SmallBufferPool implements MemoryPool {
-        private static final int INITIAL_BUFFER_BYTES = 2048;
+    private record SmallBufferPool(IntSupplier entryBytes) implements MemoryPool {
+/** Has capacity for the headers of a batch and its record, or for a control batch. */
+private static final int OVERHEAD_BYTES = 256;
 
-        @Override
-        public ByteBuffer tryAllocate(int maxBatchBytes) {
-            return ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
+@Override
+public ByteBuffer tryAllocate(int maxBatchBytes) {
+return ByteBuffer.allocate(OVERHEAD_BYTES + entryBytes.getAsInt());
         }
 
         @Override
@@ -88,15 +90,16 @@ final class RaftClientFactory {
 
     private RaftClientFactory() {}
 
-    @SuppressWarnings("unchecked")
-    static KafkaRaftClient<byte[]> createClient(
+    /** {@code entryBytes} returns the size of the entry that is being appended. */
+@SuppressWarnings("unchecked")
+static KafkaRaftClient<byte[]> createClient(
             ReplicaEnvironment environment,
             ReplicaOptions options,
             Time time,
             RaftLog log,
             QuorumStateStore electionStore,
             NetworkChannel channel,
-            RaftMessageQueue queue) {
+            RaftMessageQueue queue, IntSupplier entryBytes) {
         Map<Integer, InetSocketAddress> voters = new TreeMap<>();
         for (int index = 0; index < environment.memberCount(); index++) {
             // The library requires addresses, but the transport routes by member index.
@@ -131,7 +134,7 @@ final class RaftClientFactory {
                     channel,
                     queue,
                     log,
-                    new SmallBufferPool(),
+                    new SmallBufferPool(entryBytes),
                     time,
                     new NoExpiration(),
                     /* fetchMaxWaitMs */ 0,

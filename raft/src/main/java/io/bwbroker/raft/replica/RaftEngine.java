@@ -23,6 +23,7 @@ final class RaftEngine {
     private final KafkaRaftClient<byte[]> client;
     private final QuorumState quorum;
     private long deadlineMs;
+private int appendedEntryBytes;
 
     RaftEngine(
             ReplicaEnvironment environment,
@@ -31,7 +32,7 @@ final class RaftEngine {
             DurableRaftLog log,
             ElectionStore electionStore) {
         this.clock = clock;
-        client = RaftClientFactory.createClient(environment, options, clock, log, electionStore, channel, queue);
+        client = RaftClientFactory.createClient(environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
         quorum = RaftClientFactory.getQuorumState(client);
     }
 
@@ -85,7 +86,8 @@ final class RaftEngine {
 
     /** Appends one record in the current term and starts its sync. Requires leadership. */
     void appendRecord(byte[] entry) {
-        client.prepareAppend(quorum.epoch(), List.of(entry));
+        appendedEntryBytes = entry.length;
+client.prepareAppend(quorum.epoch(), List.of(entry));
         client.schedulePreparedAppend();
         pollClient();
         runDueWork();
