@@ -1,7 +1,7 @@
 package io.bwbroker.core.api;
 
-import java.util.List;
 import io.bwbroker.proto.Signal;
+import java.util.List;
 
 /** Receives what happens on the sessions between this domain's leader and its neighbours' leaders. */
 public interface NeighbourListener {

@@ -1,6 +1,5 @@
 package io.bwbroker.core.signalling;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
@@ -17,6 +16,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The second phase in one domain. */
@@ -39,7 +39,12 @@ record CommitHandler(
                 return;
             }
             ReceiptList upstreamReceipts = ReceiptSealer.limitSize(receipts);
-            appendCommit(participation, vote.getDownstreamOffers(), addOwnReceipt(local, upstreamReceipts, vote::getReceipt), null, false);
+            appendCommit(
+                    participation,
+                    vote.getDownstreamOffers(),
+                    addOwnReceipt(local, upstreamReceipts, vote::getReceipt),
+                    null,
+                    false);
         }
         forwardCommit(local);
     }
@@ -48,12 +53,20 @@ record CommitHandler(
     void appendDecision(Participation participation, OfferList offers, Reservation decided, boolean derivable) {
         LocalAttempt local = participation.local;
         OfferList downstreamOffers = offers.dropFirst();
-        ReceiptList receipts = addOwnReceipt(local, ReceiptList.EMPTY, () -> commitReceipts.createReceipt(local, participation.hold, downstreamOffers, decided));
+        ReceiptList receipts = addOwnReceipt(
+                local,
+                ReceiptList.EMPTY,
+                () -> commitReceipts.createReceipt(local, participation.hold, downstreamOffers, decided));
         appendCommit(participation, downstreamOffers, receipts, decided, derivable);
     }
 
     /** {@code decided} is null unless this domain is the origin. */
-    private void appendCommit(Participation participation, OfferList downstreamOffers, ReceiptList receipts, @Nullable Reservation decided, boolean derivable) {
+    private void appendCommit(
+            Participation participation,
+            OfferList downstreamOffers,
+            ReceiptList receipts,
+            @Nullable Reservation decided,
+            boolean derivable) {
         if (participation.hold.getExtension().hasContext()) {
             releases.releaseIfUntracked(participation.hold.toHold());
         }
@@ -118,11 +131,14 @@ record CommitHandler(
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
     private Vote getVote(Participation participation, OfferList offers) {
         Vote last = participation.vote;
-        return last != null && last.getOffers().equals(offers) ? last : new Vote(signer, commitReceipts, participation.local, participation.hold, offers.dropFirst());
+        return last != null && last.getOffers().equals(offers)
+                ? last
+                : new Vote(signer, commitReceipts, participation.local, participation.hold, offers.dropFirst());
     }
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */
-    private static ReceiptList addOwnReceipt(LocalAttempt local, ReceiptList upstreamReceipts, Supplier<ByteString> ownReceipt) {
+    private static ReceiptList addOwnReceipt(
+            LocalAttempt local, ReceiptList upstreamReceipts, Supplier<ByteString> ownReceipt) {
         return local.isLast() ? upstreamReceipts : upstreamReceipts.withReceipt(ownReceipt.get());
     }
 

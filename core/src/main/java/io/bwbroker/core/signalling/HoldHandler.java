@@ -104,9 +104,9 @@ final class HoldHandler {
     }
 
     Vote sendHeld(LocalAttempt local, LoggedHold hold, OfferList downstreamOffers) {
-Vote vote = new Vote(signer, receipts, local, hold, downstreamOffers);
-sender.sendUpstream(local, vote);
-return vote;
+        Vote vote = new Vote(signer, receipts, local, hold, downstreamOffers);
+        sender.sendUpstream(local, vote);
+        return vote;
     }
 
     /** Rule 1: the hold stays until the origin aborts. */

@@ -1,10 +1,10 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.NeighbourListener;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;

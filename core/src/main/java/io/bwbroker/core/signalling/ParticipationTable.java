@@ -1,10 +1,10 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.model.codec.AttemptSignal;
-import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.AttemptKey;
+import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
@@ -37,8 +37,10 @@ final class ParticipationTable {
      */
     void prefetch(List<PeerSignal> signals) {
         for (int i = 0; i < signals.size(); i++) {
-            if (signals.get(i) instanceof AttemptSignal signal && find(signal.attempt()) instanceof Participation participation) {
-                prefetchSink += participation.local.getDomainCount() + participation.hold.getLoad().mbps();
+            if (signals.get(i) instanceof AttemptSignal signal
+                    && find(signal.attempt()) instanceof Participation participation) {
+                prefetchSink += participation.local.getDomainCount()
+                        + participation.hold.getLoad().mbps();
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.model.codec.OfferList;
 import com.google.common.hash.HashFunction;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Offer;
@@ -40,7 +40,7 @@ public final class ReceiptSealer {
     private static final byte COMMIT_KIND = 0;
     private static final byte HOLD_KIND = 1;
     private static final byte RELEASE_KIND = 2;
-private static final OfferList UNPRICED_OFFER = OfferList.copyOf(List.of(Offer.getDefaultInstance()));
+    private static final OfferList UNPRICED_OFFER = OfferList.copyOf(List.of(Offer.getDefaultInstance()));
 
     private final OfferSigner signer;
     private final ByteString key;

@@ -1,8 +1,8 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;

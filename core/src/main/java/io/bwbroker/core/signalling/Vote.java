@@ -1,14 +1,15 @@
 package io.bwbroker.core.signalling;
 
-import io.bwbroker.proto.Signal;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.AttemptSignal;
-import io.bwbroker.core.model.codec.ReceiptList;
-import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.LoggedHold;
-import io.bwbroker.core.admission.LocalAttempt;
-import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.ReceiptList;
+import io.bwbroker.proto.Signal;
 import org.jspecify.annotations.Nullable;
+
 /**
  * This domain's {@code HELD} for a hold and its downstream offers, and the receipt of the commit that may follow. Both are computed on
  * first use, which is usually on the thread that encodes the signal. Any thread may call it: a race computes equal values twice.
@@ -63,7 +64,8 @@ final class Vote implements PeerSignal {
         if (!local.isOrigin() && !local.isLast()) {
             getReceipt();
         }
-        return new AttemptSignal(Signal.Type.HELD, local.getAttemptKey(), getOffers(), ReceiptList.EMPTY, upstreamNumber);
+        return new AttemptSignal(
+                Signal.Type.HELD, local.getAttemptKey(), getOffers(), ReceiptList.EMPTY, upstreamNumber);
     }
 
     @Override
@@ -73,6 +75,7 @@ final class Vote implements PeerSignal {
 
     @Override
     public int getMaxBytes() {
-        return AttemptSignal.getMaxPlainBytes(local.getAttemptKey(), hold.getOffer().getByteCount() + downstreamOffers.getByteCount());
+        return AttemptSignal.getMaxPlainBytes(
+                local.getAttemptKey(), hold.getOffer().getByteCount() + downstreamOffers.getByteCount());
     }
 }

@@ -8,6 +8,7 @@ import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.model.codec.AttemptKey;
 import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.codec.EncodedMessage;
+import io.bwbroker.core.model.codec.EntryEncoder;
 import io.bwbroker.core.model.codec.LoggedRecord;
 import io.bwbroker.core.model.codec.RecordCodec;
 import io.bwbroker.core.model.store.AttemptRecordKeys;
@@ -45,6 +46,7 @@ public final class LeaderLog {
     private final Map<ByteString, MessageLite> pendingRows = new HashMap<>();
     private final AttemptRecordFinder attemptRecords;
     private final RowCache cache = new RowCache();
+    private final EntryEncoder encoder = new EntryEncoder();
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
@@ -75,7 +77,8 @@ public final class LeaderLog {
 
     public PendingEntry append(LoggedRecord record) {
         PendingEntry entry = getOpenEntry();
-        entry.addRecord(record.getRecord());
+        encoder.addRecord(record.getRecord());
+        entry.addSize(record.getRecord().size());
         backlogBytes += record.getRecord().size();
         newAttempt = null;
         state.applyRecord(record, entry);
@@ -90,7 +93,7 @@ public final class LeaderLog {
         PendingEntry entry = unproposedEntries.peekLast();
         if (entry == null || (entry.getSizeBytes() >= TARGET_ENTRY_BYTES && !atomic)) {
             if (entry != null) {
-                state.writeHeader(entry);
+                closeEntry(entry);
             }
             entry = new PendingEntry(pendingRows, attemptRecords, clockMs.getAsLong());
             StateHeader header = state.getHeader();
@@ -181,10 +184,15 @@ public final class LeaderLog {
     public byte[] pollEntry() {
         PendingEntry entry = unproposedEntries.removeFirst();
         if (unproposedEntries.isEmpty()) {
-            state.writeHeader(entry);
+            closeEntry(entry);
         }
         proposedEntries.add(entry);
-        return entry.serialize();
+        return entry.takeSerialized();
+    }
+
+    private void closeEntry(PendingEntry entry) {
+        state.writeHeader(entry);
+        entry.setSerialized(encoder.finishEntry(DomainState.FORMAT_VERSION, entry.getTimeMs()));
     }
 
     public void completeOldestEntry() {

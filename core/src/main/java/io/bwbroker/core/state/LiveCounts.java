@@ -1,12 +1,10 @@
 package io.bwbroker.core.state;
 
-import java.util.stream.LongStream;
-import org.agrona.collections.Long2LongCounterMap;
 import io.bwbroker.core.model.codec.Load;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Counts the holds and allocations that occupy the calendars, in all and for each payer. */
 public final class LiveCounts {
@@ -47,10 +45,13 @@ public final class LiveCounts {
         prunedDay = Math.max(prunedDay, horizonS / SECONDS_PER_DAY);
         for (PayerCounts counts : countsByPayer.values()) {
             LongStream.Builder endDays = LongStream.builder();
-counts.countsByEndDay.forEach((endDay, _) -> endDays.add(endDay));
-int endedCount = (int) endDays.build().filter(endDay -> endDay <= prunedDay).map(counts.countsByEndDay::remove).sum();
-counts.count -= endedCount;
-totalCount -= endedCount;
+            counts.countsByEndDay.forEach((endDay, _) -> endDays.add(endDay));
+            int endedCount = (int) endDays.build()
+                    .filter(endDay -> endDay <= prunedDay)
+                    .map(counts.countsByEndDay::remove)
+                    .sum();
+            counts.count -= endedCount;
+            totalCount -= endedCount;
         }
         countsByPayer.values().removeIf(counts -> counts.count == 0);
     }

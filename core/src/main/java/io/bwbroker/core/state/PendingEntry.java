@@ -5,10 +5,10 @@ import com.google.protobuf.MessageLite;
 import io.bwbroker.core.model.ledger.Ledger;
 import io.bwbroker.core.model.ledger.LedgerChange;
 import io.bwbroker.core.model.store.KeyValueStore;
-import io.bwbroker.proto.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A log entry of the leader that is not known to be durable, with its deferred store writes and its waiters. */
@@ -31,8 +31,8 @@ public final class PendingEntry implements Transaction {
 
     private final List<Runnable> rollbackActions = new ArrayList<>();
     private final List<Runnable> durableActions = new ArrayList<>();
-    /** Serialized on arrival, while their objects are in the processor's cache. */
-    private final List<ByteString> records = new ArrayList<>();
+    /** Set from the last record until the proposal. */
+    private byte @Nullable [] serialized;
 
     private int sizeBytes;
     private boolean awaited;
@@ -105,9 +105,8 @@ public final class PendingEntry implements Transaction {
         durableActions.add(action);
     }
 
-    void addRecord(ByteString record) {
-        records.add(record);
-        sizeBytes += record.size();
+    void addSize(int recordBytes) {
+        sizeBytes += recordBytes;
     }
 
     int getSizeBytes() {
@@ -118,14 +117,14 @@ public final class PendingEntry implements Transaction {
         return awaited;
     }
 
-    /** Returns the serialized {@link LogEntry}. */
-    byte[] serialize() {
-        return LogEntry.newBuilder()
-                .setFormatVersion(DomainState.FORMAT_VERSION)
-                .addAllRecords(records)
-                .setTimeMs(timeMs)
-                .build()
-                .toByteArray();
+    void setSerialized(byte[] logEntry) {
+        serialized = logEntry;
+    }
+
+    byte[] takeSerialized() {
+        byte[] logEntry = Objects.requireNonNull(serialized, "the entry is open or has been proposed");
+        serialized = null;
+        return logEntry;
     }
 
     private void writeRow(Write write, KeyValueStore store, RowCache cache) {
@@ -166,7 +165,6 @@ public final class PendingEntry implements Transaction {
         }
         // A hold refers to its entry for as long as it lives.
         writes.clear();
-        records.clear();
         rollbackActions.clear();
         durableActions.clear();
     }

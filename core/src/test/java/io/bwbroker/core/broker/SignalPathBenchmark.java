@@ -212,7 +212,8 @@ public final class SignalPathBenchmark {
                 reserve();
             }
             for (Frame frame = inbox.poll(); frame != null; frame = inbox.poll()) {
-                broker.onSignals(frame.senderId, getSession(frame.senderId).codec.decodeSignals(frame.payload));
+                broker.onSignals(
+                        frame.senderId, getSession(frame.senderId).codec.decodeSignals(frame.payload));
             }
             broker.runTimers();
             for (Session session : sessions.values()) {

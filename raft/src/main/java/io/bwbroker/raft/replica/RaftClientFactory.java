@@ -1,6 +1,5 @@
 package io.bwbroker.raft.replica;
 
-import java.util.function.IntSupplier;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -13,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.feature.SupportedVersionRange;
@@ -53,12 +53,12 @@ final class RaftClientFactory {
 
     /** Allocates a buffer per batch instead of retaining buffers of the 8 MiB maximum. The library grows it on demand. */
     private record SmallBufferPool(IntSupplier entryBytes) implements MemoryPool {
-/** Has capacity for the headers of a batch and its record, or for a control batch. */
-private static final int OVERHEAD_BYTES = 256;
+        /** Has capacity for the headers of a batch and its record, or for a control batch. */
+        private static final int OVERHEAD_BYTES = 256;
 
-@Override
-public ByteBuffer tryAllocate(int maxBatchBytes) {
-return ByteBuffer.allocate(OVERHEAD_BYTES + entryBytes.getAsInt());
+        @Override
+        public ByteBuffer tryAllocate(int maxBatchBytes) {
+            return ByteBuffer.allocate(OVERHEAD_BYTES + entryBytes.getAsInt());
         }
 
         @Override
@@ -91,15 +91,16 @@ return ByteBuffer.allocate(OVERHEAD_BYTES + entryBytes.getAsInt());
     private RaftClientFactory() {}
 
     /** {@code entryBytes} returns the size of the entry that is being appended. */
-@SuppressWarnings("unchecked")
-static KafkaRaftClient<byte[]> createClient(
+    @SuppressWarnings("unchecked")
+    static KafkaRaftClient<byte[]> createClient(
             ReplicaEnvironment environment,
             ReplicaOptions options,
             Time time,
             RaftLog log,
             QuorumStateStore electionStore,
             NetworkChannel channel,
-            RaftMessageQueue queue, IntSupplier entryBytes) {
+            RaftMessageQueue queue,
+            IntSupplier entryBytes) {
         Map<Integer, InetSocketAddress> voters = new TreeMap<>();
         for (int index = 0; index < environment.memberCount(); index++) {
             // The library requires addresses, but the transport routes by member index.

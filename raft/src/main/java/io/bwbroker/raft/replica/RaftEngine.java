@@ -23,7 +23,7 @@ final class RaftEngine {
     private final KafkaRaftClient<byte[]> client;
     private final QuorumState quorum;
     private long deadlineMs;
-private int appendedEntryBytes;
+    private int appendedEntryBytes;
 
     RaftEngine(
             ReplicaEnvironment environment,
@@ -32,7 +32,8 @@ private int appendedEntryBytes;
             DurableRaftLog log,
             ElectionStore electionStore) {
         this.clock = clock;
-        client = RaftClientFactory.createClient(environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
+        client = RaftClientFactory.createClient(
+                environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
         quorum = RaftClientFactory.getQuorumState(client);
     }
 
@@ -87,7 +88,7 @@ private int appendedEntryBytes;
     /** Appends one record in the current term and starts its sync. Requires leadership. */
     void appendRecord(byte[] entry) {
         appendedEntryBytes = entry.length;
-client.prepareAppend(quorum.epoch(), List.of(entry));
+        client.prepareAppend(quorum.epoch(), List.of(entry));
         client.schedulePreparedAppend();
         pollClient();
         runDueWork();

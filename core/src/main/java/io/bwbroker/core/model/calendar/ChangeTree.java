@@ -101,9 +101,7 @@ final class ChangeTree {
 
     /** Returns the nearest time after {@code timeS} if {@code step} is 1, or before it if it is -1. */
     OptionalLong findNearestTimeS(long timeS, int step) {
-        for (int index = Math.max(0, findFloorIndex(timeS));
-                index >= 0 && index < size;
-                index += step) {
+        for (int index = Math.max(0, findFloorIndex(timeS)); index >= 0 && index < size; index += step) {
             OptionalLong nearestS = !leaf
                     ? children[index].findNearestTimeS(timeS, step)
                     : Long.compare(changeTimesS[index], timeS) == step
@@ -119,12 +117,15 @@ final class ChangeTree {
     private void addToSubtree(long timeS, long change) {
         dirty = true;
         int index = findFloorIndex(timeS);
-if (!leaf) {
-index = Math.max(0, index);
+        if (!leaf) {
+            index = Math.max(0, index);
             changeTimesS[index] = Math.min(changeTimesS[index], timeS);
             children[index].addToSubtree(timeS, change);
             rebalanceChild(index);
-        } else if (index < 0 || changeTimesS[index] != timeS) { moveTail(index + 1, 1); changeTimesS[index + 1] = timeS; sums[index + 1] = change;
+        } else if (index < 0 || changeTimesS[index] != timeS) {
+            moveTail(index + 1, 1);
+            changeTimesS[index + 1] = timeS;
+            sums[index + 1] = change;
         } else {
             sums[index] += change;
             if (sums[index] == 0) {
@@ -134,13 +135,15 @@ index = Math.max(0, index);
     }
 
     /** Returns the index of the last time up to {@code timeS}, or -1. A binary search mispredicts more branches, and waits for each cache line in turn. */
-private int findFloorIndex(long timeS) {
-int count = 0;
-while (count < size && changeTimesS[count] <= timeS) { count++; }
-return count - 1;
-}
+    private int findFloorIndex(long timeS) {
+        int count = 0;
+        while (count < size && changeTimesS[count] <= timeS) {
+            count++;
+        }
+        return count - 1;
+    }
 
-private void rebalanceChild(int index) {
+    private void rebalanceChild(int index) {
         int childSize = children[index].size;
         int leftIndex = Math.max(0, index - 1);
         if (childSize > MAX_SIZE) {

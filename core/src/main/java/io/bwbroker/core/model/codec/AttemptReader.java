@@ -120,16 +120,18 @@ final class AttemptReader {
     }
 
     int hashReservationId() {
-return extendHash(31 * extendHash(31 * extendHash(0, firstDomain) + '/', customer) + '/', requestId);
-}
+        return extendHash(31 * extendHash(31 * extendHash(0, firstDomain) + '/', customer) + '/', requestId);
+    }
 
-private int extendHash(int prefixHash, int string) {
-int hash = prefixHash;
-for (int index = getStart(string), end = index + getLength(string); index < end; index++) { hash = 31 * hash + bytes[index]; }
-return hash;
-}
+    private int extendHash(int prefixHash, int string) {
+        int hash = prefixHash;
+        for (int index = getStart(string), end = index + getLength(string); index < end; index++) {
+            hash = 31 * hash + bytes[index];
+        }
+        return hash;
+    }
 
-/** Returns the size of the links with their tags. */
+    /** Returns the size of the links with their tags. */
     int getLinkFieldBytes() {
         return customer - firstLink;
     }

@@ -48,7 +48,9 @@ public record AttemptSignal(
 
     @Override
     public int getMaxBytes() {
-        return isPlain() ? getMaxPlainBytes(attempt, offers.getByteCount() + receipts.bytes.length) : extension.getSerializedSize();
+        return isPlain()
+                ? getMaxPlainBytes(attempt, offers.getByteCount() + receipts.bytes.length)
+                : extension.getSerializedSize();
     }
 
     /** {@code flatBytes} is the size of the offers and receipts, which take at most twice as many bytes in protobuf. */

@@ -17,8 +17,8 @@ public class DecodedAttempt {
     private final int index;
     private final boolean canonical;
     private final int reservationHash;
-private final String origin;
-private final String upstreamDomain;
+    private final String origin;
+    private final String upstreamDomain;
     private final String downstreamDomain;
     private final String ingress;
     private final String egress;
@@ -30,8 +30,8 @@ private final String upstreamDomain;
         this.index = index;
         this.canonical = canonical;
         reservationHash = fields.hashReservationId();
-origin = fields.getDomain(0);
-upstreamDomain = fields.getDomain(index - 1);
+        origin = fields.getDomain(0);
+        upstreamDomain = fields.getDomain(index - 1);
         downstreamDomain = fields.getDomain(index + 1);
         ingress = fields.getLink(index - 1);
         egress = fields.getLink(index);
@@ -43,8 +43,8 @@ upstreamDomain = fields.getDomain(index - 1);
         index = other.index;
         canonical = other.canonical;
         reservationHash = other.reservationHash;
-origin = other.origin;
-upstreamDomain = other.upstreamDomain;
+        origin = other.origin;
+        upstreamDomain = other.upstreamDomain;
         downstreamDomain = other.downstreamDomain;
         ingress = other.ingress;
         egress = other.egress;
@@ -192,9 +192,11 @@ upstreamDomain = other.upstreamDomain;
     }
 
     /** Returns the {@link String#hashCode} of {@link #getReservationId}. The ledger stores it, which is safe because Java specifies it. */
-public final int getReservationHash() { return reservationHash; }
+    public final int getReservationHash() {
+        return reservationHash;
+    }
 
-public final String getAttemptId() {
+    public final String getAttemptId() {
         return formatAttemptId(getOrigin(), fields.term, fields.sequence);
     }
 

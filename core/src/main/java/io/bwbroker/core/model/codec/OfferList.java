@@ -4,9 +4,7 @@ import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.flat.FlatBuffer;
-import io.bwbroker.proto.flat.FlatOfferDecoder;
 import io.bwbroker.proto.flat.FlatOfferEncoder;
-import io.bwbroker.proto.flat.FlatTierDecoder;
 import io.bwbroker.proto.flat.FlatTierEncoder;
 import java.nio.ByteOrder;
 import java.util.AbstractList;
@@ -95,12 +93,17 @@ public final class OfferList extends AbstractList<Offer> {
     @Override
     public Offer get(int index) {
         int position = findPosition(index);
-Offer.Builder offer = Offer.newBuilder().setPriceMicros(getLong(bytes, position + PRICE)).setUsageMicros(getLong(bytes, position + USAGE))
-.setMac(getLong(bytes, position + MAC)).setCarriedMicros(getLong(bytes, position + CARRIED));
-for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
-offer.addRefundTiers(RefundTier.newBuilder().setMinNoticeS(getLong(bytes, tier + MIN_NOTICE)).setRefundPercent(getInt(bytes, tier + REFUND_PERCENT)));
-}
-return offer.build();
+        Offer.Builder offer = Offer.newBuilder()
+                .setPriceMicros(getLong(bytes, position + PRICE))
+                .setUsageMicros(getLong(bytes, position + USAGE))
+                .setMac(getLong(bytes, position + MAC))
+                .setCarriedMicros(getLong(bytes, position + CARRIED));
+        for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+            offer.addRefundTiers(RefundTier.newBuilder()
+                    .setMinNoticeS(getLong(bytes, tier + MIN_NOTICE))
+                    .setRefundPercent(getInt(bytes, tier + REFUND_PERCENT)));
+        }
+        return offer.build();
     }
 
     public long getPriceMicros(int index) {
@@ -114,7 +117,9 @@ return offer.build();
     }
 
     void copyPricesMicros(long[] target, int firstIndex) {
-        for (int index = 0, position = offset; index < count; index++, position = getEnd(position)) { target[firstIndex + index] = getLong(bytes, position + PRICE); }
+        for (int index = 0, position = offset; index < count; index++, position = getEnd(position)) {
+            target[firstIndex + index] = getLong(bytes, position + PRICE);
+        }
     }
 
     public long getFirstMac() {
@@ -141,16 +146,25 @@ return offer.build();
 
     /** Returns whether every amount and refund tier is within its limits. */
     public boolean isInRange() {
-for (int position = offset; position < bytes.length; position = getEnd(position)) {
-long carriedMicros = getLong(bytes, position + CARRIED);
-long usageMicros = getLong(bytes, position + USAGE);
-long priceMicros = getLong(bytes, position + PRICE);
-if (carriedMicros < 0 || carriedMicros > usageMicros || usageMicros > priceMicros || priceMicros > Limits.MAX_PRICE_MICROS || getInt(bytes, position + TIER_COUNT) > Limits.MAX_REFUND_TIERS) { return false; }
-for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
-int percent = getInt(bytes, tier + REFUND_PERCENT);
-if (percent < 0 || percent > 100) { return false; }
-}}
-return true;
+        for (int position = offset; position < bytes.length; position = getEnd(position)) {
+            long carriedMicros = getLong(bytes, position + CARRIED);
+            long usageMicros = getLong(bytes, position + USAGE);
+            long priceMicros = getLong(bytes, position + PRICE);
+            if (carriedMicros < 0
+                    || carriedMicros > usageMicros
+                    || usageMicros > priceMicros
+                    || priceMicros > Limits.MAX_PRICE_MICROS
+                    || getInt(bytes, position + TIER_COUNT) > Limits.MAX_REFUND_TIERS) {
+                return false;
+            }
+            for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+                int percent = getInt(bytes, tier + REFUND_PERCENT);
+                if (percent < 0 || percent > 100) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns an upper bound of the bytes that {@link #writeMacInput} writes. */
@@ -163,9 +177,9 @@ return true;
         int next = outputOffset;
         for (int position = offset; position < bytes.length; ) {
             int carriedOffset = position + CARRIED;
-next = copyRange(position, carriedOffset, output, next);
-position = getEnd(position);
-if (getLong(bytes, carriedOffset) == 0) {
+            next = copyRange(position, carriedOffset, output, next);
+            position = getEnd(position);
+            if (getLong(bytes, carriedOffset) == 0) {
                 next = copyRange(carriedOffset + Long.BYTES, position, output, next);
             } else {
                 // No count of tiers is negative, so an offer without the field keeps the MAC that is stored for it.
@@ -208,15 +222,23 @@ if (getLong(bytes, carriedOffset) == 0) {
     }
 
     private int findPosition(int index) {
-int position = offset;
-for (int remaining = Objects.checkIndex(index, count); remaining > 0; remaining--) { position = getEnd(position); }
-return position;
-}
+        int position = offset;
+        for (int remaining = Objects.checkIndex(index, count); remaining > 0; remaining--) {
+            position = getEnd(position);
+        }
+        return position;
+    }
 
-/** Returns the end of the offer at {@code position}. */
-private int getEnd(int position) { return position + OFFER_BYTES + getInt(bytes, position + TIER_COUNT) * TIER_BYTES; }
+    /** Returns the end of the offer at {@code position}. */
+    private int getEnd(int position) {
+        return position + OFFER_BYTES + getInt(bytes, position + TIER_COUNT) * TIER_BYTES;
+    }
 
-private static int getInt(byte[] bytes, int index) { return new FlatBuffer(bytes).getInt(index, ByteOrder.LITTLE_ENDIAN); }
+    private static int getInt(byte[] bytes, int index) {
+        return new FlatBuffer(bytes).getInt(index, ByteOrder.LITTLE_ENDIAN);
+    }
 
-private static long getLong(byte[] bytes, int index) { return new FlatBuffer(bytes).getLong(index, ByteOrder.LITTLE_ENDIAN); }
+    private static long getLong(byte[] bytes, int index) {
+        return new FlatBuffer(bytes).getLong(index, ByteOrder.LITTLE_ENDIAN);
+    }
 }

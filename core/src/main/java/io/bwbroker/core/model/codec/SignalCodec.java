@@ -61,8 +61,8 @@ public final class SignalCodec {
         FrameWriter frame = new FrameWriter(signals.size());
         for (int i = 0; i < signals.size(); i++) {
             PeerSignal signal = signals.get(i).evaluate();
-if (!(signal instanceof AttemptSignal plain && plain.isPlain() && writeNumberedSignal(plain, frame))) {
-frame.writeFullSignal(signal.toMessage());
+            if (!(signal instanceof AttemptSignal plain && plain.isPlain() && writeNumberedSignal(plain, frame))) {
+                frame.writeFullSignal(signal.toMessage());
             }
         }
         if (reportedCount != received.getCount()) {

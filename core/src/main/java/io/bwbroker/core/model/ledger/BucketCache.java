@@ -99,8 +99,8 @@ final class BucketCache {
         if (bucket == null) {
             evictBuckets();
             // The rows of the other indexes are added in ascending order, so no row precedes the first seq of a bucket.
-boolean empty = index != Index.ATTEMPTS && Index.getOffsetInBucket(seq) == 0;
-IndexBucket stored = empty ? null : store.get(index.createKey(name, term, seq), IndexBucket.parser());
+            boolean empty = index != Index.ATTEMPTS && Index.getOffsetInBucket(seq) == 0;
+            IndexBucket stored = empty ? null : store.get(index.createKey(name, term, seq), IndexBucket.parser());
             bucket = new Bucket(index, name, term, seq, stored == null ? ByteString.EMPTY : stored.getRows());
             bucketsByKey.put(bucket.key, bucket);
         }

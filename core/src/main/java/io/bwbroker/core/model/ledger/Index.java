@@ -10,7 +10,6 @@ import io.bwbroker.proto.IndexBucket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +67,6 @@ enum Index {
     static ByteString createAttemptKey(DecodedAttempt attempt) {
         return ATTEMPTS.createKey(attempt.getOrigin(), attempt.getTerm(), attempt.getSequence());
     }
-
-    
 
     /** Visits the rows from {@code fromSeq} on, as {@link #scanBucket} does. */
     boolean scanRows(KeyValueView view, String name, long fromSeq, Predicate<long[]> visitor) {

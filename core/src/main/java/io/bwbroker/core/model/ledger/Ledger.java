@@ -1,6 +1,5 @@
 package io.bwbroker.core.model.ledger;
 
-import java.util.stream.LongStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import io.bwbroker.core.model.codec.DecodedAttempt;
@@ -18,6 +17,7 @@ import io.bwbroker.proto.LedgerCheckpoint;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -252,10 +252,10 @@ public final class Ledger {
             writeSummary();
             store.put(Table.OPEN_BLOCK.getFirstKey(), blocks.getOpenBlock());
             LongStream.Builder positions = LongStream.builder();
-holdPositionsBySeq.forEachLong((_, position) -> positions.add(position));
-LedgerCheckpoint.Builder checkpoint = LedgerCheckpoint.newBuilder().setFirstDecisionSeq(firstDecisionSeq);
-positions.build().sorted().forEach(checkpoint::addHoldPositions);
-store.put(Table.LEDGER_CHECKPOINT.getFirstKey(), checkpoint.build());
+            holdPositionsBySeq.forEachLong((_, position) -> positions.add(position));
+            LedgerCheckpoint.Builder checkpoint = LedgerCheckpoint.newBuilder().setFirstDecisionSeq(firstDecisionSeq);
+            positions.build().sorted().forEach(checkpoint::addHoldPositions);
+            store.put(Table.LEDGER_CHECKPOINT.getFirstKey(), checkpoint.build());
         }
     }
 }
