@@ -384,10 +384,9 @@ final class Transaction {
 
     private void confirm() {
         Member first = members.getFirst();
-        if (group == null
-                && !Feeds.isChange(first.reservation)
-                && coordinator.getState().findOpenReservation(first.key) != null) {
-            first.reservation = getCurrent(first).setPhase(Phase.CONFIRMED).build();
+        Reservation open = coordinator.getState().findOpenReservation(first.key);
+        if (group == null && !Feeds.isChange(first.reservation) && open != null) {
+            first.reservation = open.toBuilder().setPhase(Phase.CONFIRMED).build();
             log.append(RecordCodec.encodeCompletion(first.key));
             // Every domain has durably committed, so the answer need not wait for this record.
             finish();

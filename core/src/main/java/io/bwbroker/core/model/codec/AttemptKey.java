@@ -15,6 +15,9 @@ public final class AttemptKey implements Comparable<AttemptKey> {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final byte[] bytes;
+    /** The length of {@code bytes}, which would cost another cache miss for each signal that is sent. */
+    final int size;
+
     private final ByteString byteString;
     /** Zero until it is computed, since a follower never needs it. */
     private int hash;
@@ -30,6 +33,7 @@ public final class AttemptKey implements Comparable<AttemptKey> {
 
     private AttemptKey(byte[] bytes, ByteString byteString) {
         this.bytes = bytes;
+        this.size = bytes.length;
         this.byteString = byteString;
     }
 

@@ -124,8 +124,10 @@ final class AttemptReader {
     }
 
     private int extendHash(int prefixHash, int string) {
-        if (string == ABSENT) { return prefixHash; }
-int hash = prefixHash;
+        if (string == ABSENT) {
+            return prefixHash;
+        }
+        int hash = prefixHash;
         for (int index = getStart(string), end = index + getLength(string); index < end; index++) {
             hash = 31 * hash + bytes[index];
         }

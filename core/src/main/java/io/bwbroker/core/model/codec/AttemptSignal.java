@@ -55,6 +55,6 @@ public record AttemptSignal(
 
     /** {@code flatBytes} is the size of the offers and receipts, which take at most twice as many bytes in protobuf. */
     public static int getMaxPlainBytes(AttemptKey attempt, int flatBytes) {
-        return MAX_FIXED_BYTES + attempt.bytes.length + 2 * flatBytes;
+        return MAX_FIXED_BYTES + attempt.size + 2 * flatBytes;
     }
 }
