@@ -29,7 +29,7 @@ record CommitHandler(
         OfferSigner signer,
         CommitReceipts commitReceipts,
         ReleaseHandler releases) {
-    /** {@code offers} starts with this domain's own. */
+    /** {@code offers} starts with this domain's own. The price is that of the hold, whatever {@code offers} says of it. */
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
         Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding()) {

@@ -37,8 +37,9 @@ final class ParticipationTable {
      */
     void prefetch(List<PeerSignal> signals) {
         for (int i = 0; i < signals.size(); i++) {
-            if (signals.get(i) instanceof AttemptSignal signal
-                    && find(signal.attempt()) instanceof Participation participation) {
+            Participation participation =
+                    signals.get(i) instanceof AttemptSignal signal ? find(signal.attempt()) : null;
+            if (participation != null) {
                 prefetchSink += participation.local.getDomainCount()
                         + participation.hold.getLoad().mbps();
             }
