@@ -4,7 +4,9 @@ import argparse
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from signal import SIGKILL
+from signal import SIGKILL, SIGSTOP
+from threading import Event
+from uuid import uuid4
 
 from acceptance.cluster import Cluster, Node, signal_nodes, start_processes
 from acceptance.operator_calls import call_operator
@@ -90,6 +92,45 @@ def run_chain(cluster: Cluster, feed_count: int, restore_count: int, kills_leade
     run_audit(cluster, "preload")
 
 
+def run_groups(cluster: Cluster, feed_count: int, restore_count: int) -> None:
+    """Restores the origin while it negotiates groups and plain setups, and reports when the last hold of those ends."""
+    cluster.start_nodes()
+    back_up_domain(cluster, "a")
+    run_load(cluster, "preload", "--preload", feed_count, "--duration", 0, "--scale", 0.1)
+    body = {"source": "stadium-1", "destination": "studio-1", "mbps": 1, "duration_s": 3600}
+
+    def put_groups(url: str, stop: Event) -> None:
+        while not stop.is_set():
+            members = {f"member-{uuid4().hex}": body for _ in range(2)}
+            response = cluster.domains["a"].put_group_once(uuid4().hex, members, url=url)
+            assert response.status != 400, response
+
+    for seed in range(2, 2 + restore_count):
+        leader, stop = cluster.find_leader("a"), Event()
+        with ThreadPoolExecutor(max_workers=20) as executor:
+            options = ("--rate", 2000, "--duration", 10, "--scale", 0.1, "--seed", seed)
+            executor.submit(cluster.run_command, "bench", "--customer", "jelvane", *options)
+            clients = [executor.submit(put_groups, leader.url, stop) for _ in range(16)]
+            time.sleep(8)
+            leader.send_signal(SIGSTOP)
+            stop.set()
+            recovery = executor.submit(restore_domain, cluster, "a")
+            wait_until("the origin has stopped", lambda: not any(node.find_pid() for node in cluster.list_nodes("a")))
+            held_ids = list_held_ids(cluster)
+            cluster.find_leader("a")
+            start_s = time.monotonic()
+            wait_until("the holds have ended", lambda: not held_ids & list_held_ids(cluster), RECOVERY_TIMEOUT_S)
+            holds_s, member_count = time.monotonic() - start_s, sum("/member-" in held_id for held_id in held_ids)
+            print(f"held_count={len(held_ids)} member_count={member_count} holds_s={holds_s:.1f}", flush=True)
+            for task in (recovery, *clients):
+                task.result()
+    run_audit(cluster, "preload")
+
+
+def list_held_ids(cluster: Cluster) -> set[str]:
+    return {hold["reservation_id"] for domain_id in "bc" for hold in cluster.domains[domain_id].read_listing("holds")}
+
+
 def run_kickoff(cluster: Cluster, feed_count: int) -> None:
     """Restores the busiest origin during one kickoff, and the domain with the most charges during the next."""
     cluster.ports = FEDERATION_PORTS
@@ -122,6 +163,7 @@ def main() -> None:
     parser.add_argument(
         "--kickoff", action="store_true", help="use the full federation, under load, instead of the chain"
     )
+    parser.add_argument("--groups", action="store_true", help="restore under load, and time the holds of lost groups")
     arguments = parser.parse_args()
     cluster = Cluster(CHAIN)
     cluster.keep_directory = True
@@ -129,6 +171,8 @@ def main() -> None:
     try:
         if arguments.kickoff:
             run_kickoff(cluster, arguments.feeds)
+        elif arguments.groups:
+            run_groups(cluster, arguments.feeds, arguments.restores)
         else:
             run_chain(cluster, arguments.feeds, arguments.restores, arguments.failover)
         cluster.keep_directory = False

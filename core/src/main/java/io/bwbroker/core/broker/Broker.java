@@ -58,6 +58,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -192,14 +193,15 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                 environment,
                 options,
                 sessions,
-                originId -> Objects.requireNonNull(leadership).outages.repeatNotices(originId),
+                this::onDomainRecovered,
                 this::restartHandlers);
         CallGuard guard = recovery.getCallGuard();
         Coordinator coordinator = recovery.getCoordinator();
         CustomerHandler customers = new CustomerHandler(state, log, reader, environment, coordinator);
+        BooleanSupplier admitting = () -> guard.hasReached(RecoveryPhase.ADMITTING);
         NoticeSender notices = new NoticeSender(
                 state,
-                scheduler,
+                reader,
                 environment,
                 new DisruptionRecorder(
                         state,
@@ -207,9 +209,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
                         reader,
                         clockGuard,
                         coordinator,
-                        () -> guard.hasReached(RecoveryPhase.ADMITTING),
+                        admitting,
                         () -> guard.hasReached(RecoveryPhase.COMPLETE)),
-                () -> guard.hasReached(RecoveryPhase.COLLECTED));
+                () -> guard.hasReached(RecoveryPhase.COLLECTED),
+                admitting);
         TerminationHandler terminations =
                 new TerminationHandler(state, reader, environment, coordinator.getParticipant(), notices);
         OutageHandler outages = new OutageHandler(state, reader, environment, configChanges, notices);
@@ -235,6 +238,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             clockGuard.start();
             leader.recovery.start(verified);
         });
+    }
+
+    private void onDomainRecovered(String recoveredId) {
+        Leadership leader = Objects.requireNonNull(leadership, "not the leader");
+        leader.outages.repeatNotices(recoveredId);
+        leader.notices.verifyOutages();
     }
 
     @Override
@@ -277,7 +286,9 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void onSignal(String neighbourId, Signal signal) {
         Leadership leader = leadership;
         if (leader != null) {
-            if (signal.getType() == Signal.Type.DISRUPTED || signal.getType() == Signal.Type.NOTED) {
+            if (signal.getType() == Signal.Type.DISRUPTED
+                    || signal.getType() == Signal.Type.NOTED
+                    || signal.getType() == Signal.Type.VERIFY) {
                 leader.notices.onSignal(neighbourId, signal);
             } else if (signal.getBorderMessage().isEmpty()) {
                 leader.participant.onSignal(neighbourId, signal);

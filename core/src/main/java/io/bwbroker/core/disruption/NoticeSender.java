@@ -10,6 +10,7 @@ import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Signal;
@@ -20,7 +21,11 @@ import java.util.function.BooleanSupplier;
 
 /** Carries disruptions to the origins of their attempts, and repeats them until an origin answers that it has recorded them. */
 public final class NoticeSender {
-    private record Key(ByteString attempt, long serial) {}
+    record NoticeKey(ByteString attempt, String domainId, long serial) {
+        NoticeKey(LocalAttempt local, Disruption disruption) {
+            this(local.key(), disruption.getDomain(), disruption.getSerial());
+        }
+    }
 
     /** Tells the origin of an attempt about a disruption. */
     class Notice extends Outbox.AttemptEntry {
@@ -74,8 +79,8 @@ public final class NoticeSender {
             notices.remove(getKey());
         }
 
-        private Key getKey() {
-            return new Key(local.key(), disruption.getSerial());
+        private NoticeKey getKey() {
+            return new NoticeKey(local, disruption);
         }
     }
 
@@ -83,38 +88,48 @@ public final class NoticeSender {
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final DisruptionRecorder origin;
-    private final BooleanSupplier operating;
+    private final BooleanSupplier recording;
+    private final OutageVerifier verifier;
 
-    private final Map<Key, Notice> notices = new HashMap<>();
+    private final Map<NoticeKey, Notice> notices = new HashMap<>();
 
-    /** The origin records nothing while {@code operating} is false. */
+    /** The origin records nothing while {@code recording} is false. An owner answers {@code VERIFY} only while {@code admitting}. */
     public NoticeSender(
             DomainState state,
-            Scheduler scheduler,
+            StoreReader reader,
             BrokerEnvironment environment,
             DisruptionRecorder origin,
-            BooleanSupplier operating) {
+            BooleanSupplier recording,
+            BooleanSupplier admitting) {
         this.state = state;
-        this.scheduler = scheduler;
+        this.scheduler = reader.scheduler();
         this.environment = environment;
         this.origin = origin;
-        this.operating = operating;
+        this.recording = recording;
+        this.verifier = new OutageVerifier(state, reader, environment, admitting, this::relayNotice);
     }
 
-    /** Handles {@code DISRUPTED} and {@code NOTED}. */
+    /** Called when any domain has recovered, because its outages or this origin's copies of them may be out of date. */
+    public void verifyOutages() {
+        verifier.startPass();
+    }
+
+    /** Handles {@code DISRUPTED}, {@code NOTED} and {@code VERIFY}. */
     public void onSignal(String neighbourId, Signal signal) {
         LocalAttempt local = LocalAttempt.parse(signal.getAttempt(), state.getDomainId());
-        boolean noted = signal.getType() == Signal.Type.NOTED;
+        boolean fromUpstream = signal.getType() != Signal.Type.DISRUPTED;
         if (local == null
                 || signal.getDisruptionsCount() != 1
                 || !(signal.getReplacedBy().isEmpty() || Identifiers.isValidRequestId(signal.getReplacedBy()))
-                || !neighbourId.equals(noted ? local.getUpstreamDomain() : local.getDownstreamDomain())
-                || !fitsPath(local, signal.getDisruptions(0), noted ? local.index() : local.index() + 1)) {
+                || !neighbourId.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())
+                || !fitsPath(local, signal.getDisruptions(0), fromUpstream ? local.index() : local.index() + 1)) {
             environment.logEvent(
                     "signal_rejected",
                     "",
                     signal.getType() + " from " + neighbourId + ": the disruption does not fit the path");
-        } else if (noted) {
+        } else if (signal.getType() == Signal.Type.VERIFY) {
+            verifier.relayQuery(local, signal.getDisruptions(0));
+        } else if (fromUpstream) {
             relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());
         } else {
             relayNotice(local, signal.getDisruptions(0));
@@ -126,8 +141,11 @@ public final class NoticeSender {
             environment.sendSignal(
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
-        } else if (operating.getAsBoolean()) {
-            origin.recordDisruption(local, disruption, replacementId -> relayAnswer(local, disruption, replacementId));
+        } else if (recording.getAsBoolean()) {
+            origin.recordDisruption(local, disruption, replacementId -> {
+                verifier.onNoticeRecorded(local, disruption);
+                relayAnswer(local, disruption, replacementId);
+            });
         }
     }
 
@@ -140,7 +158,7 @@ public final class NoticeSender {
                             .build());
             return;
         }
-        Key key = new Key(local.key(), disruption.getSerial());
+        NoticeKey key = new NoticeKey(local, disruption);
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
             notices.remove(key);
@@ -149,7 +167,7 @@ public final class NoticeSender {
         }
     }
 
-    private static Signal.Builder createSignal(Signal.Type type, LocalAttempt local, Disruption disruption) {
+    static Signal.Builder createSignal(Signal.Type type, LocalAttempt local, Disruption disruption) {
         return Signal.newBuilder().setType(type).setAttempt(local.key()).addDisruptions(disruption);
     }
 

@@ -436,8 +436,18 @@ abstract class Negotiation extends Operation {
                                         + " refusals although a route may remain: " + cause),
                         true);
             // Without a new refusal, only a change of the directory exhausts the routes.
-            case RouteSearch.Unreachable _, RouteSearch.Exhausted _ ->
-                setTimer(getUnreachableRetryMs(), this::retryUnreachableRoutes);
+            case RouteSearch.Unreachable _, RouteSearch.Exhausted _ -> {
+                if (reservation.getRequest().getReroute()) {
+                    // The Rerouter retries in its next pass, and other feeds need its window meanwhile.
+                    refuseRequest(
+                            unreachable != null
+                                    ? unreachable
+                                    : createRefusal(Refusal.Reason.UNREACHABLE, "no remaining route is reachable"),
+                            true);
+                } else {
+                    setTimer(getUnreachableRetryMs(), this::retryUnreachableRoutes);
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.model.feed.FeedPlanner;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
@@ -25,35 +26,51 @@ final class RerouteFailures {
             List<List<String>> avoidedPaths,
             boolean mayShareLinks) {}
 
-    private record Failure(Refusal.Reason reason, Reservation reroute) {}
+    /** {@code hasNoRoute} means that no route is reachable, so that the bandwidth, the interval and the price limit do not matter. */
+    private record Failure(Refusal refusal, Reservation reroute, boolean hasNoRoute) {}
 
     private final Map<Search, Failure> failuresBySearch = new HashMap<>();
     private int failureCount;
 
-    void addFailure(FeedPlanner planner, Reservation old, Refusal refusal) {
+    static boolean isTransient(Refusal refusal) {
+        return refusal.getReason() == Refusal.Reason.TIMEOUT || refusal.getReason() == Refusal.Reason.UNREACHABLE;
+    }
+
+    /** Returns whether a stored refusal of a reroute of {@code old} already tells the customer as much as {@code refusal}. */
+    static boolean isReported(FeedState feed, Reservation old, Refusal refusal) {
+        Boolean lasting = feed.feed().getRefusedReroutesMap().get(old.getRequestId());
+        return lasting != null && (lasting || isTransient(refusal));
+    }
+
+    void addFailure(FeedPlanner planner, Reservation old, Reservation refused) {
         failureCount++;
         if (failuresBySearch.size() == MAX_SEARCH_COUNT) {
             failuresBySearch.clear();
         }
         Reservation reroute = planner.planReroute(old, old.getTotalMicros());
-        failuresBySearch.put(createSearch(planner, old, reroute), new Failure(refusal.getReason(), reroute));
+        Refusal refusal = refused.getRefusal();
+        boolean hasNoRoute = refusal.getReason() == Refusal.Reason.NO_ROUTE
+                || (refusal.getReason() == Refusal.Reason.UNREACHABLE && refused.getEarlierRefusalsCount() == 0);
+        failuresBySearch.put(createSearch(planner, old, reroute), new Failure(refusal, reroute, hasNoRoute));
     }
 
     /** Up to a page of reservations without a stored refusal are tried in any case, so that their customers learn the cause. */
     boolean mustFail(FeedPlanner planner, Reservation old) {
-        if (failureCount < Sweep.PAGE_SIZE
-                && !planner.getState().feed().getRefusedReroutesOrDefault(old.getRequestId(), false)) {
+        if (failuresBySearch.isEmpty()) {
             return false;
         }
         Reservation reroute = planner.planReroute(old, old.getTotalMicros());
         Failure failure = failuresBySearch.get(createSearch(planner, old, reroute));
-        if (failure == null) {
+        if (failure == null
+                || (failureCount < Sweep.PAGE_SIZE && !isReported(planner.getState(), old, failure.refusal))) {
             return false;
         }
         Reservation failed = failure.reroute;
         long failedStartS = Math.max(planner.getNowS(), failed.getStartS());
-        return switch (failure.reason) {
-            case NO_ROUTE -> true;
+        if (failure.hasNoRoute) {
+            return true;
+        }
+        return switch (failure.refusal.getReason()) {
             case CAPACITY, UNREACHABLE ->
                 reroute.getMbps() >= failed.getMbps()
                         && reroute.getStartS() <= failedStartS

@@ -19,7 +19,6 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.LogRecord;
-import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -196,10 +195,8 @@ final class Rerouter {
         quote.addListener(null, result -> {
             permit.release();
             FeedState current = findUnlocked(watch);
-            if (result.hasRefusal()
-                    && (isTransient(result.getRefusal())
-                            || feed.feed().getRefusedReroutesOrThrow(old.getRequestId()))) {
-                failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
+            if (result.hasRefusal() && RerouteFailures.isReported(feed, old, result.getRefusal())) {
+                failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
             } else if (current != null
                     && new FeedPlanner(current, feeds.getNowS())
                             .listRerouteCandidates()
@@ -226,21 +223,17 @@ final class Rerouter {
                 .getFirst()
                 .addListener(null, result -> {
                     if (result.hasRefusal()) {
-                        failures.addFailure(
-                                new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result.getRefusal());
+                        failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
                         FeedState current = feeds.getFeed(old);
                         Feed.Builder refused = current.feed().toBuilder()
-                                .putRefusedReroutes(old.getRequestId(), !isTransient(result.getRefusal()));
+                                .putRefusedReroutes(
+                                        old.getRequestId(), !RerouteFailures.isTransient(result.getRefusal()));
                         current.compactLabels(refused);
                         log.append(LogRecord.newBuilder()
                                 .setFeed(FeedRecord.newBuilder().setFeed(refused)));
                     }
                     next.run();
                 });
-    }
-
-    private static boolean isTransient(Refusal refusal) {
-        return refusal.getReason() == Refusal.Reason.TIMEOUT || refusal.getReason() == Refusal.Reason.UNREACHABLE;
     }
 
     private void finishFeed(FeedWatch watch, @Nullable FeedState feed) {

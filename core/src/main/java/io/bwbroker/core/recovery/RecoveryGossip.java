@@ -15,8 +15,8 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Floods the news that an origin has recovered, so that the owners of links repeat the outage notices that it may have lost. It is
- * not logged: a new session repeats it, and a repetition does no harm.
+ * Floods the news that a domain has recovered, so that the owners of links and the origins compare their outages again. It is not
+ * logged: a new session repeats it, and a repetition does no harm.
  */
 final class RecoveryGossip {
     /** Two IDs of one origin that travel at the same time must not replace each other forever. */

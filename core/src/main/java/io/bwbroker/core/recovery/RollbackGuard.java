@@ -51,7 +51,7 @@ public final class RollbackGuard implements SignalFilter {
 
     /**
      * @param sessions shared by all guards of one leadership
-     * @param recoveredOriginListener receives each origin that may have lost notices of outages
+     * @param recoveredDomainListener receives each domain that may have lost outages, or notices of them
      * @param rollbackListener must replace all handlers of this leadership, this one included
      */
     public RollbackGuard(
@@ -63,7 +63,7 @@ public final class RollbackGuard implements SignalFilter {
             BrokerEnvironment environment,
             BrokerOptions options,
             SessionTable sessions,
-            Consumer<String> recoveredOriginListener,
+            Consumer<String> recoveredDomainListener,
             Runnable rollbackListener) {
         this.state = state;
         this.log = log;
@@ -81,7 +81,7 @@ public final class RollbackGuard implements SignalFilter {
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
         gate = new StartupGate(log, scheduler, channel, sessions);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
-        gossip = new RecoveryGossip(state, scheduler, channel, recoveredOriginListener);
+        gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
         scanResponder =
                 new ScanResponder(state, reader, channel, records, () -> gate.isClosed() ? 0 : recovery.getDepth());

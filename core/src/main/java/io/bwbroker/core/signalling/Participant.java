@@ -344,7 +344,7 @@ public final class Participant implements NeighbourListener {
                 probes.forgetProbe(local, signal.getType());
                 sender.sendUpstream(local, signal);
             }
-            case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED ->
+            case DISRUPTED, NOTED, VERIFY, TYPE_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalArgumentException("type=" + signal.getType());
         }
         stalls.ensureScheduled();

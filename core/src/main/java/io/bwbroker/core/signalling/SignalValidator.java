@@ -78,7 +78,7 @@ public final class SignalValidator {
                                 && areValidCredits(signal.getExtraCreditsMicrosList(), downstreamCount)
                         ? null
                         : "release_times_s or extra_credits_micros does not fit the path";
-            case DISRUPTED, NOTED, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
+            case DISRUPTED, NOTED, VERIFY, TYPE_UNSPECIFIED, UNRECOGNIZED -> "unknown type";
             default -> null;
         };
     }

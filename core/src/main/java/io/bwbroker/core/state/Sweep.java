@@ -74,11 +74,11 @@ public final class Sweep<T> {
 
     /** Reads no further page until {@link #resume}, for a visitor whose work outlasts its call. */
     public void suspend() {
-        countEntries(1, PAGE_SIZE);
+        countEntries(1, WINDOW_SIZE);
     }
 
     public void resume() {
-        countEntries(-1, -PAGE_SIZE);
+        countEntries(-1, -WINDOW_SIZE);
     }
 
     /** Visits no more rows. */

@@ -69,6 +69,8 @@ public final class FeedEditor {
                 if (Reservations.isCommitting(member)) {
                     feed.setRecoveredIntentMs(member.getArrivalMs());
                 }
+            } else if (Reservations.isCommitting(member)) {
+                applyLegIntent(member);
             }
         } else if (!Reservations.isPrimary(member)) {
             addBackup(member, old == null ? member : old);
@@ -214,6 +216,22 @@ public final class FeedEditor {
             }
         }
         return new FeedState(result.build(), kept);
+    }
+
+    /** A recovery has returned a later change before {@code revised}. A change of another leg leaves what the revision has set for this one. */
+    private void applyLegIntent(Reservation revised) {
+        String legId = revised.getLegId();
+        FeedIntent earlier = revised.getIntent();
+        if (getState().listBooked(legId).stream().anyMatch(other -> other.getArrivalMs() > revised.getArrivalMs())) {
+            return;
+        }
+        if (Reservations.isPrimary(revised)) {
+            intent.setPrimary(earlier.getPrimary())
+                    .setStartS(earlier.getStartS())
+                    .setEndS(earlier.getEndS());
+        } else {
+            intent.putBackups(legId, earlier.getBackupsOrDefault(legId, FeedLeg.getDefaultInstance()));
+        }
     }
 
     /** A backup keeps each value that the customer has set differently from the primary. {@code old} is {@code backup} if it replaces none. */
