@@ -122,8 +122,9 @@ def run_groups(cluster: Cluster, feed_count: int, restore_count: int) -> None:
             wait_until("the holds have ended", lambda: not held_ids & list_held_ids(cluster), RECOVERY_TIMEOUT_S)
             holds_s, member_count = time.monotonic() - start_s, sum("/member-" in held_id for held_id in held_ids)
             print(f"held_count={len(held_ids)} member_count={member_count} holds_s={holds_s:.1f}", flush=True)
-            for task in (recovery, *clients):
-                task.result()
+            recovery.result()
+            for client in clients:
+                client.result()
     run_audit(cluster, "preload")
 
 
