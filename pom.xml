@@ -24,7 +24,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <bouncycastle.version>1.87</bouncycastle.version>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepDisableWarningsInGeneratedCode -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.bwbroker -XepOpt:NullAway:UnannotatedSubPackages=io.bwbroker.proto</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepDisableWarningsInGeneratedCode -XepOpt:Immutable:KnownImmutable=io.netty.util.AsciiString,java.security.PrivateKey,java.security.cert.X509Certificate -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=io.bwbroker -XepOpt:NullAway:UnannotatedSubPackages=io.bwbroker.proto</errorprone.options>
   </properties>
 
   <dependencyManagement>

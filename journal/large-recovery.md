@@ -13,7 +13,11 @@ simulation has one thread, so it could not show this.
 ## MACs and receipts
 
 Error Prone now checks `@Immutable` on the signer, the sealer and every query that the broker runs in the background. It rejected two other queries, which captured
-objects that it could not prove immutable; neither had a race. It does not check the threads of `node` and `raft`.
+objects that it could not prove immutable; neither had a race.
+
+In `raft` and `node`, the values that cross threads are `@Immutable`, as is every response body that an I/O thread encodes, and the fields behind a monitor are `@GuardedBy`. Neither the checks nor a
+reading of the hand-overs found a race. We had planned on `@ThreadSafe` too, but Error Prone 2.50 rejects that checker's name. Objects that change their owner stay unchecked: write buffers, snapshots,
+listing sources, exchanges and TLS sockets. So do the flat signals and `Response`, whose arrays would each need a suppression, and the fields behind a `Lock`.
 
 Nanoseconds for a MAC of 280 bytes, or for sealing 48 bytes with a new cipher object. Each is the best of six rounds in one run. For C2 the cryptographic intrinsics were off,
 as a stand-in for the native image, in which we did not measure.

@@ -68,3 +68,16 @@ gave the same message, and passed after the fix. One restart with 30% did not sh
 | A closed gate keeps one request in the outbox | Built. A serving domain sends nothing more. |
 
 Signed positions and the news of a recovery are not repeated within a session either. A congested session therefore now keeps all border messages. At its buffer limit it ends, and the next one repeats them.
+
+## Later tests on `afa51d9`
+
+These tests were written with or after their fixes, so we ported them to `afa51d9`. All fail there.
+
+| Test | Result on `afa51d9` |
+| --- | --- |
+| `ReceiptSealerTest.concurrentThreadsComputeTheStoredMac` | 155,128 of 200,000 MACs are wrong on four processors. One thread computes the right one. |
+| `RocksStoreTest.failedQueryStopsTheStore` | The exception has not reached the state thread after two minutes. |
+| `GroupRestoreTest.resolvesHoldsBeforeScansEnd` | Holds remain after 10 s in both cases. |
+| `ReplicaDirectoryTest.changeOfAttributesIsNoEvidence` | The node starts as `recovering` after each of `cp -al`, `tar` and `chmod`. |
+| `AuditTest.warnsOfOldHoldThatIsResolvedWithinTheTimeout` | The report does not name the hold. It has no field for it, so the port searches its text. |
+| `packaging/alerts_test.yml` | No alert fires for the restored domain. |

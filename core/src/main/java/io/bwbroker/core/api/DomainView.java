@@ -1,5 +1,6 @@
 package io.bwbroker.core.api;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
@@ -11,6 +12,7 @@ public interface DomainView {
     /** The peaks are those of the calendar from now on. */
     record LinkLoad(String id, long capacityMbps, long peakCommittedMbps, long peakTotalMbps) {}
 
+    @Immutable
     record HoldStatus(Allocation allocation, long ageMs) {}
 
     /** The load from {@code timeS} until the next step. */

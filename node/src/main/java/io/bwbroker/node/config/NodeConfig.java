@@ -1,5 +1,6 @@
 package io.bwbroker.node.config;
 
+import com.google.errorprone.annotations.Immutable;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the PEM certificates of the domain's own CA
  * @param bootstrapFile the domain's first {@code DomainConfig} as JSON, which the first leader writes to the log
  */
+@Immutable
 public record NodeConfig(
         int formatVersion,
         String domain,
         String node,
-        List<Member> members,
+        @SuppressWarnings("Immutable") List<Member> members,
         @Nullable String bindHost,
         Path dataDir,
         Path pidFile,
@@ -27,10 +29,15 @@ public record NodeConfig(
         Path bootstrapFile) {
     public static final int FORMAT_VERSION = 1;
 
+    @Immutable
     public record Member(String id, String host, int apiPort, int peerPort) {
         public String getUrl() {
             return "https://" + host + ":" + apiPort;
         }
+    }
+
+    public NodeConfig {
+        members = List.copyOf(members);
     }
 
     public int getLocalIndex() {

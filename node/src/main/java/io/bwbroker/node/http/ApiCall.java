@@ -1,5 +1,6 @@
 package io.bwbroker.node.http;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
@@ -20,6 +21,10 @@ import org.slf4j.LoggerFactory;
  * continuation that is passed to this class may throw {@link InvalidInputException}, which becomes the response.
  */
 public final class ApiCall {
+    /** May run on an I/O thread, so the build checks that it captures only immutable values. */
+    @Immutable
+    public interface ImmutableContent extends Json.Content {}
+
     /** Calls one method of the broker, and does nothing else that can throw. */
     public interface BrokerInvocation<T> {
         void invoke(Consumer<Reply<T>> callback);
@@ -99,8 +104,7 @@ public final class ApiCall {
         exchange.respond(response);
     }
 
-    /** {@code fields} may run on an I/O thread, so it may read only immutable values. */
-    public void respondJson(int status, Json.Content fields) {
+    public void respondJson(int status, ImmutableContent fields) {
         releaseBudget();
         exchange.encodeAndRespond(() -> Response.createJson(status, fields));
     }

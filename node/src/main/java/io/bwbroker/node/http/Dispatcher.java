@@ -1,5 +1,6 @@
 package io.bwbroker.node.http;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.Reply;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Admits requests, and runs each on this node, forwards it to the leader, or holds it until there is a leader. */
 public final class Dispatcher implements ConnectionSet.Handler {
     /** What the other loops know of the state. It never decides what a call may do. */
+    @Immutable
     record PublishedView(DomainConfig config, @Nullable AsciiString leaderUrl) {}
 
     private record HeldCall(ApiCall call, Response failure) {}

@@ -1,6 +1,7 @@
 package io.bwbroker.node.http;
 
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.node.http.transport.Exchange;
 import io.bwbroker.node.http.transport.Response;
 import io.netty.channel.EventLoop;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * one call, which begins after all of them have arrived. It is used on the edge loop.
  */
 final class SharedCalls {
+    @Immutable
     record Request(String uri, @Nullable AsciiString authorization, boolean forwarded) {}
 
     private static final long BATCH_INTERVAL_MS = 10;

@@ -1,5 +1,6 @@
 package io.bwbroker.node.reconcile;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
  * One party's view of a border. It is the only source of what a reconciliation reveals: it selects the entries that
  * both parties share, and reduces each to the amount that passes between them.
  */
+@Immutable
 record Border(Proposal proposal, boolean initiator) {
     /** A release that has not crossed the border after this long is a difference, whatever delays it. */
     static final Duration MAX_RELEASE_DELAY = Duration.ofMinutes(10);

@@ -2,6 +2,7 @@ package io.bwbroker.node.reconcile;
 
 import static io.bwbroker.node.reconcile.ReconciliationException.checkMessage;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.node.peer.Neighbours;
@@ -38,7 +39,11 @@ public final class Reconciler implements Neighbours.RequestHandler {
     private final LocalDomain domain;
     private final Executor worker;
     private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
+
+    @GuardedBy("this")
     private final Map<String, Outgoing> outgoingByNeighbour = new HashMap<>();
+
+    @GuardedBy("this")
     private final Map<String, Incoming> incomingByNeighbour = new HashMap<>();
 
     /** {@code worker} decodes the neighbours' requests. */

@@ -1,5 +1,6 @@
 package io.bwbroker.node.reconcile;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.reconcile.ReconcileMessage;
 import java.time.Duration;
@@ -18,7 +19,10 @@ final class ResponderChannel implements Session.Channel {
 
     private final long sessionId;
     private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(1);
+
+    @GuardedBy("this")
     private @Nullable String endReason;
+
     private volatile boolean complete;
 
     ResponderChannel(long sessionId) {

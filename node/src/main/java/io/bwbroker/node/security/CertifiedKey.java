@@ -1,5 +1,6 @@
 package io.bwbroker.node.security;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.node.json.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 
 /** A certificate and its private key. */
+@Immutable
 public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
     /** @throws ConfigException if a file is unreadable or invalid, or the key does not match the certificate */
     static CertifiedKey read(Path certificateFile, Path keyFile) {

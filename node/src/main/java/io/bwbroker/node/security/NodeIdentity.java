@@ -1,5 +1,6 @@
 package io.bwbroker.node.security;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.json.ConfigException;
 import io.bwbroker.node.security.TlsContexts.Purpose;
@@ -28,7 +29,11 @@ public final class NodeIdentity {
 
     private final NodeConfig config;
     private final TrustStore trustStore;
+
+    @GuardedBy("this")
     private List<String> fileVersions;
+
+    @GuardedBy("this")
     private TlsContexts contexts;
 
     private NodeIdentity(NodeConfig config) {

@@ -1,5 +1,6 @@
 package io.bwbroker.node.security;
 
+import com.google.errorprone.annotations.Immutable;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The identity of a node, which its certificate states in the URI subject alternative name {@code bwbroker:DOMAIN/NODE}. */
+@Immutable
 public record PeerName(String domain, String node) {
     private static final Integer URI_NAME_TYPE = 6;
     private static final Pattern URI_PATTERN =

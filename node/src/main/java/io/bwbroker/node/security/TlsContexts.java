@@ -1,5 +1,6 @@
 package io.bwbroker.node.security;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
@@ -36,6 +37,8 @@ final class TlsContexts {
     private final X509Certificate issuer;
     private final NodeTrustManager anyDomainTrust;
     private final NodeTrustManager localDomainTrust;
+
+    @GuardedBy("this")
     private final Map<Purpose, SslContext> contexts = new EnumMap<>(Purpose.class);
 
     TlsContexts(CertifiedKey certifiedKey, X509Certificate issuer, TrustStore trustStore, String localDomainId) {

@@ -1,5 +1,7 @@
 package io.bwbroker.node.security;
 
+import com.google.common.collect.ImmutableList;
+import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainDescriptor;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class TrustStore {
     private static final int MAX_CACHED_CERTIFICATES = 4096;
 
+    @Immutable
     private record Verification(PeerName name, X509Certificate issuer) {}
 
     /** The CAs of one directory version, parsed when a domain first presents a certificate. */
@@ -26,7 +29,7 @@ final class TrustStore {
     /** Keyed by the encoded certificate. An entry saves the signature check, and none of the other checks. */
     private final Map<ByteString, Verification> verifications = new ConcurrentHashMap<>();
 
-    private volatile List<X509Certificate> fileAuthorities = List.of();
+    private volatile ImmutableList<X509Certificate> fileAuthorities = ImmutableList.of();
     private volatile Authorities directoryAuthorities = new Authorities(Map.of(), new ConcurrentHashMap<>());
 
     TrustStore(String localDomainId) {
@@ -34,7 +37,7 @@ final class TrustStore {
     }
 
     void setFileAuthorities(List<X509Certificate> authorities) {
-        fileAuthorities = authorities;
+        fileAuthorities = ImmutableList.copyOf(authorities);
     }
 
     void setDirectory(Directory directory) {

@@ -3,6 +3,7 @@ package io.bwbroker.raft.log;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.bwbroker.raft.storage.DurableFiles;
 import io.bwbroker.raft.storage.FailureLatch;
 import io.bwbroker.raft.storage.Sectors;
@@ -35,10 +36,19 @@ final class FrameWriter implements AutoCloseable {
     private volatile long durableEndOffset;
 
     // The open frame, guarded by this object's monitor, which is never held during I/O.
+    @GuardedBy("this")
     private final List<byte[]> parts = new ArrayList<>();
+
+    @GuardedBy("this")
     private long framePosition;
+
+    @GuardedBy("this")
     private int payloadLength;
+
+    @GuardedBy("this")
     private long endOffset;
+
+    @GuardedBy("this")
     private long releasePosition;
 
     // Guarded by writeLock, which orders the frames.

@@ -1,6 +1,7 @@
 package io.bwbroker.raft.log;
 
 import com.google.common.base.Preconditions;
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.raft.storage.Sectors;
 
 /**
@@ -8,6 +9,7 @@ import io.bwbroker.raft.storage.Sectors;
  * @param maxSegmentBytes each segment is twice as large as the one before, up to this size
  * @param cacheBytes the size of the newest durable batches that stay in memory
  */
+@Immutable
 public record LogOptions(int firstSegmentBytes, int maxSegmentBytes, int cacheBytes) {
     public static final LogOptions DEFAULT = new LogOptions(512 << 10, 4 << 20, computeCacheBytes());
 

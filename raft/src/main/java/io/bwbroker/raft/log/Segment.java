@@ -1,9 +1,11 @@
 package io.bwbroker.raft.log;
 
 import com.google.common.base.Strings;
+import com.google.errorprone.annotations.Immutable;
 import java.nio.file.Path;
 
 /** The file that holds the log positions {@code [startPosition, endPosition)}. */
+@Immutable
 record Segment(Path file, long startPosition, long endPosition) {
     static final String SUFFIX = ".segment";
 

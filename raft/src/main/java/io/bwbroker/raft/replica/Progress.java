@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import com.google.errorprone.annotations.Immutable;
 import java.nio.ByteBuffer;
 
 /**
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
  * @param electionCounter twice the term, plus 1 once the member has voted or knows the leader in that term
  * @param logTerm with {@code logOffset}, the most up-to-date log end that the member ever had
  */
+@Immutable
 public record Progress(long electionCounter, int logTerm, long logOffset) {
     static final Progress INITIAL = new Progress(0, 0, 0);
     static final int BYTES = Long.BYTES + Integer.BYTES + Long.BYTES;

@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.StateMachine;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -17,8 +18,10 @@ public interface Replica extends AutoCloseable {
      * {@code leaderIndex} is -1 if no leader is known. The role is {@code LEADER} exactly while the state machine has
      * leadership. {@code ready} means that the node is that leader, or has caught up with one that it follows.
      */
+    @Immutable
     record Status(Role role, int term, int leaderIndex, boolean ready) {}
 
+    @Immutable
     record Statistics(long appliedOffset, long logEndOffset, long proposedEntryCount, long leaderChangeCount) {}
 
     /**

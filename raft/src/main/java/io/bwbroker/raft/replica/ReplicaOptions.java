@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.NodeSettings;
 import java.util.Properties;
 
@@ -21,6 +22,7 @@ import java.util.Properties;
  * @param checkpointIntervalEntries the same limit in entries
  * @param transferChunkBytes the size of one chunk of a store transfer
  */
+@Immutable
 public record ReplicaOptions(
         int heartbeatIntervalMs,
         int fetchTimeoutMs,

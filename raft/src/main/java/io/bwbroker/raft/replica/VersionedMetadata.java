@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.bwbroker.raft.storage.MetadataStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class VersionedMetadata {
     private static final byte FORMAT_VERSION = 1;
 
+    @GuardedBy("this")
     private final MetadataStore store;
 
     VersionedMetadata(MetadataStore store) {

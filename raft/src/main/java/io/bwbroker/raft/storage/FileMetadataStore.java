@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -30,11 +31,20 @@ public final class FileMetadataStore implements MetadataStore, AutoCloseable {
     private static final int FORMAT_VERSION = 1;
 
     private final Path file;
+
+    @GuardedBy("this")
     private final FileChannel channel;
+
+    @GuardedBy("this")
     private final ByteBuffer writeBuffer = DurableFiles.allocateBlocks(SLOT_BYTES);
+
+    @GuardedBy("this")
     private Map<String, byte[]> values = Map.of();
+
+    @GuardedBy("this")
     private int currentSlot;
     /** The highest frame ID in the file, torn frames included, so that no two frames share an ID. */
+    @GuardedBy("this")
     private long lastFrameId;
 
     /**
@@ -80,7 +90,7 @@ public final class FileMetadataStore implements MetadataStore, AutoCloseable {
 
     private record Frame(long id, byte[] payload) {}
 
-    private void loadNewestSlot(ByteBuffer content) throws IOException {
+    private synchronized void loadNewestSlot(ByteBuffer content) throws IOException {
         if (content.limit() < 2 * SLOT_BYTES) {
             throw new CorruptDataException("metadata file is too short: file=" + file + " size=" + content.limit());
         }
@@ -99,7 +109,7 @@ public final class FileMetadataStore implements MetadataStore, AutoCloseable {
     }
 
     /** Returns null if the last write to {@code slot} was torn. */
-    private @Nullable Frame decodeSlot(ByteBuffer slot) {
+    private synchronized @Nullable Frame decodeSlot(ByteBuffer slot) {
         Sectors.Header firstHeader = decodeHeader(slot, 0);
         ByteBuffer payload = ByteBuffer.allocate(firstHeader.payloadLength());
         boolean complete = true;

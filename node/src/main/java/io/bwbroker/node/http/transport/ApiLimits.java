@@ -1,5 +1,6 @@
 package io.bwbroker.node.http.transport;
 
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.node.network.DescriptorBudget;
 
 /**
@@ -16,6 +17,7 @@ import io.bwbroker.node.network.DescriptorBudget;
  *     caller gets at most three quarters
  * @param maxListingCount of unfinished listings of one caller
  */
+@Immutable
 public record ApiLimits(
         long requestTimeoutMs,
         long writeTimeoutMs,

@@ -1,5 +1,9 @@
 package io.bwbroker.node.routes.metrics;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.errorprone.annotations.Immutable;
 import io.bwbroker.core.api.DomainView;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.RecoveryReport;
@@ -15,48 +19,49 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The metrics of a node at one instant. They need no token, so they hold no capacity, price or customer data. */
+@Immutable
 public final class Scrape {
     private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
 
+    @SuppressWarnings("Immutable") // It is thread-safe.
     private final NodeIdentity identity;
-    private final long[] responseCounts;
-    private final Map<Refusal.Reason, Long> refusalCounts;
-    private final long[] durationCounts;
+
+    private final ImmutableLongArray responseCounts;
+    private final ImmutableMap<Refusal.Reason, Long> refusalCounts;
+    private final ImmutableLongArray durationCounts;
     private final long confirmedCount;
     private final long pendingCount;
     private final double durationSumS;
-    private final List<HoldStatus> holds;
+    private final ImmutableList<HoldStatus> holds;
     private final int openReservationCount;
     private final StateHeader recordCounts;
     private final RecoveryReport.State recoveryState;
     private final Replica.Status status;
     private final Replica.Statistics statistics;
-    private final Map<String, Boolean> connectionStates;
+    private final ImmutableMap<String, Boolean> connectionStates;
 
     /** Copies the values, on the state thread. */
     public Scrape(
             NodeIdentity identity, DomainView view, Replica replica, Neighbours neighbours, ApiCounters counters) {
         this.identity = identity;
-        responseCounts = new long[counters.responseCountsByStatus.length()];
-        Arrays.setAll(responseCounts, counters.responseCountsByStatus::get);
-        refusalCounts = Map.copyOf(counters.refusalCounts);
-        durationCounts = counters.durationCounts.clone();
+        responseCounts = ImmutableLongArray.copyOf(IntStream.range(0, counters.responseCountsByStatus.length())
+                .mapToLong(counters.responseCountsByStatus::get));
+        refusalCounts = ImmutableMap.copyOf(counters.refusalCounts);
+        durationCounts = ImmutableLongArray.copyOf(counters.durationCounts);
         confirmedCount = counters.confirmedCount;
         pendingCount = counters.pendingCount;
         durationSumS = counters.durationSumS;
-        holds = view.listHolds();
+        holds = ImmutableList.copyOf(view.listHolds());
         openReservationCount = view.getOpenReservationCount();
         recordCounts = view.getCounts();
         recoveryState = view.getRecoveryState();
         status = replica.getStatus();
         statistics = replica.getStatistics();
-        connectionStates = Map.copyOf(neighbours.getConnectionStates());
+        connectionStates = ImmutableMap.copyOf(neighbours.getConnectionStates());
     }
 
     /** Runs on a worker thread, since it reads files and its first call loads the Prometheus client. */
@@ -91,12 +96,12 @@ public final class Scrape {
                 "setup_duration_seconds",
                 "Time from a complete PUT to its answer on the leader.",
                 ApiCounters.DURATION_BOUNDS_S.toArray(),
-                durationCounts,
+                durationCounts.toArray(),
                 durationSumS);
         Exposition.Family responses = exposition.addCounters("http_responses", "Responses of this node.");
-        for (int code = 0; code < responseCounts.length; code++) {
-            if (responseCounts[code] > 0) {
-                responses.addSample(responseCounts[code], "status", Integer.toString(code));
+        for (int code = 0; code < responseCounts.length(); code++) {
+            if (responseCounts.get(code) > 0) {
+                responses.addSample(responseCounts.get(code), "status", Integer.toString(code));
             }
         }
     }
