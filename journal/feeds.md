@@ -91,3 +91,35 @@ have kilobytes of labels. So the retry supplies the labels and limits, and they 
 With those fixes, 48 of 300 random sequences of six revisions still came back with a wrong interval or backup, 3 of them in unreleased feeds. The legs return
 from different neighbours, so an early release could be applied after a later revision. Release times have a resolution of one second and cannot order
 them. Since `2f3eec7` the origin's release receipt has the feed's intent and its time, and all 300 pass. The test on six machines was not part of these measurements.
+
+## Release, cost and events
+
+[The independent check](independent-check.md) left three defects of feeds open. The random simulation had made no feed call at all. With races between
+revisions, joining requests, terminations and `DELETE`, it showed each of them within 1,000 seeds. `8795fe7` fixes them.
+
+**A released feed was booked again.** We suspected the feed's lock, but that held: `diverse_from` simply never asked whether the feed was released.
+
+| Option | Verdict |
+| --- | --- |
+| Always 400 | `afa51d9` accepts a released reservation there, and avoiding the carrier that has just terminated one is a natural use. |
+| Always start a new feed | A backup that loses the race with `DELETE` would stay booked and charged. |
+| 400 after the release of the whole feed, and otherwise a new feed | Chosen. It costs one stored flag. |
+
+The lock did have two holes. A change that was undecided in a backup has no operation until every neighbour has answered, and `DELETE` took that for an
+unlocked feed; it now gets 503. And a feed showed `released` between the release of its last reservation and the confirmation of a decided extension; calls
+about it now wait. The listing of feeds can still show that state.
+
+**The cost of a revision changed.** It was computed from the old reservations' present credits. Waiting until those are final would let a dead carrier delay
+the answer, so the origin now stores what the offers give: with the decision for a replacement, and with the start of the release otherwise. Both reach the
+neighbours in receipts. The price is that the figure ignores a credit that a carrier raises later. A difference of whole prices came from revisions that
+only release: no receipt named them, so the retry was a new revision, which also released a later backup. 204 of 1,000 random sequences of six revisions failed on that.
+One case remains: a release that reached no neighbour before the origin lost its data is made again, with the credit of that later time.
+
+**`restored` was missing.** The feed forgot its `impaired` event as soon as no booked reservation had an outage, even if it still had a gap. Two more causes
+were new: nothing looked at a feed when its gap had passed, or when clocks that had jumped ahead came back (2 of 7,400 seeds after the first fix for clocks).
+
+**`releasing` after a 201.** The simulation now needs evidence that the old path was unreachable: a border without a session, a pause of the origin, a
+repeated signal, or a second since the commit. The first version let its mutation pass, because the start of the federation counted as a missing session. We also changed the product in
+two places: after a failover a retry got 201 without waiting for the release, and the origin took its own slow log for a silent path. In `acceptance/` a path
+counts as unreachable from a fault until it has confirmed a later request. On an overloaded machine every slow call starts that period again, so the check is
+then no stricter than before.

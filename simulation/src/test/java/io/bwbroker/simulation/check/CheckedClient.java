@@ -247,11 +247,12 @@ public final class CheckedClient {
         if (Reservations.wasConfirmed(shown) && shown.getRequest().hasReplaces()) {
             String oldId = getReservationId(originId, shown.getRequest().getReplaces());
             replacedTimesMs.putIfAbsent(oldId, node.getSimulationTimeMs());
-            LedgerChecker.checkReplacedIsReleased(model, getOrigin(node).findReservation(oldId), callTimeMs);
+            LedgerChecker.checkReplacedIsReleased(
+                    model, getOrigin(node).findReservation(oldId), callTimeMs, node.getSimulationTimeMs());
         }
         if (replacedTimesMs.getOrDefault(getReservationId(originId, shown.getRequestId()), Long.MAX_VALUE)
                 < callTimeMs) {
-            LedgerChecker.checkReplacedIsReleased(model, shown, callTimeMs);
+            LedgerChecker.checkReplacedIsReleased(model, shown, callTimeMs, node.getSimulationTimeMs());
         }
     }
 

@@ -55,15 +55,16 @@ final class LedgerChecker {
      * Requires that {@code old}, whose replacement has got 201, is released unless its path was unreachable for a call of {@code callTimeMs}.
      * An origin finds that a path answers again within {@link Limits#DEADLINE_MS}, its longest resend interval.
      */
-    static void checkReplacedIsReleased(FederationModel model, Reservation old, long callTimeMs) {
+    static void checkReplacedIsReleased(FederationModel model, Reservation old, long callTimeMs, long nowMs) {
         List<String> path = old.getHopsList().stream().map(Hop::getDomain).toList();
         verify(
                 old.getPhase() == Phase.RELEASED
                         || model.getReachability()
                                 .wasUnreachable(
                                         path,
+                                        CheckedClient.getReservationId(path.getFirst(), old.getReplacedBy()),
                                         callTimeMs - Limits.DEADLINE_MS,
-                                        CheckedClient.getReservationId(path.getFirst(), old.getReplacedBy())),
+                                        nowMs),
                 "its replacement has got 201 and its path is reachable, but this is not released: %s",
                 old);
     }

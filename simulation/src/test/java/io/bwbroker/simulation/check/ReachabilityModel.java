@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 
 /** Records when a path was unreachable: one of its borders had no session, or its origin was paused or had to repeat an unanswered signal. */
 final class ReachabilityModel {
+    private static final long SILENCE_MS = 1_000;
+
     private final SetMultimap<SimulatedNode, List<Object>> sentSignals = HashMultimap.create();
 
     /** The latest times, by path, by border and by domain. */
@@ -21,12 +23,14 @@ final class ReachabilityModel {
     private final Map<List<String>, Long> disconnectedTimesMs = new HashMap<>();
     private final Map<String, Long> resumeTimesMs = new HashMap<>();
 
-    /** By reservation ID. */
-    private final Map<String, Long> firstSignalTimesMs = new HashMap<>();
+    /** When the first {@code COMMIT} was sent, by reservation ID. */
+    private final Map<String, Long> commitTimesMs = new HashMap<>();
 
     /** {@code sender} belongs to the origin of {@code attempt}. */
     void recordSignal(SimulatedNode sender, Attempt attempt, Signal signal) {
-        firstSignalTimesMs.putIfAbsent(Envelope.getReservationId(attempt), sender.getSimulationTimeMs());
+        if (signal.getType() == Signal.Type.COMMIT) {
+            commitTimesMs.putIfAbsent(Envelope.getReservationId(attempt), sender.getSimulationTimeMs());
+        }
         if (!sentSignals.put(sender, List.of(signal.getAttempt(), signal.getType()))) {
             repetitionTimesMs.put(attempt.getDomainsList(), sender.getSimulationTimeMs());
         }
@@ -41,10 +45,15 @@ final class ReachabilityModel {
         }
     }
 
-    /** A missing session counts only once the request {@code replacementId} has sent a signal, because an earlier one cannot delay its release. */
-    boolean wasUnreachable(List<String> path, long sinceMs, String replacementId) {
-        long minDisconnectedMs = Math.max(sinceMs, firstSignalTimesMs.getOrDefault(replacementId, sinceMs));
-        return repetitionTimesMs.getOrDefault(path, Long.MIN_VALUE) >= sinceMs
+    /**
+     * Returns whether {@code path} was unreachable after {@code sinceMs} for the release that follows the commit of {@code replacementId}.
+     * An origin with a long resend interval finds the path silent before it repeats anything.
+     */
+    boolean wasUnreachable(List<String> path, String replacementId, long sinceMs, long nowMs) {
+        long commitMs = commitTimesMs.getOrDefault(replacementId, sinceMs);
+        long minDisconnectedMs = Math.max(sinceMs, commitMs);
+        return (sinceMs <= commitMs + SILENCE_MS && commitMs + SILENCE_MS <= nowMs)
+                || repetitionTimesMs.getOrDefault(path, Long.MIN_VALUE) >= sinceMs
                 || resumeTimesMs.getOrDefault(path.getFirst(), Long.MIN_VALUE) >= sinceMs
                 || IntStream.range(1, path.size())
                         .anyMatch(index ->

@@ -198,6 +198,21 @@ class FeedTest {
     }
 
     @Test
+    void clocksThatJumpPastAGapOnlyDelayUnprotected() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.reserve("feed", createRequest());
+        feed.revise(FeedRevision.newBuilder().setBackup(true));
+        feed.revise(FeedRevision.newBuilder().setExtendS(1_800));
+        feed.scenario.setClockOffsetMs("d0", (START_S + 3_700 - feed.getNowS()) * 1000);
+        feed.scenario.release("feed:backup").getValue();
+
+        feed.scenario.setClockOffsetMs("d0", 0);
+        feed.scenario.runForMs(5_000);
+
+        assertThat(feed.listEvents(Event.Type.UNPROTECTED)).hasSize(1);
+    }
+
+    @Test
     void extensionOfBackupBeyondTheFeedBuysNoTimeTwice() {
         FeedScenario feed = new FeedScenario(2, true);
         feed.reserve("feed", createRequest());

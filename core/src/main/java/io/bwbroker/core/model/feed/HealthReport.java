@@ -18,9 +18,10 @@ public final class HealthReport {
         Feed.Builder feed = state.feed().toBuilder();
         FeedRecord.Builder record = FeedRecord.newBuilder();
         Feed.Health reported = feed.getReportedHealth();
-        // Clocks that have jumped past the feed's end must only delay its events.
-        boolean uncertain = !state.hasRemainingTime(nowS) && state.hasRemainingTime(pastEndS);
-        Feed.Health health = uncertain ? reported : state.getHealth(nowS);
+        // The clocks may have jumped ahead. A feed whose health depends on that stays due.
+        boolean endUncertain = !state.hasRemainingTime(nowS) && state.hasRemainingTime(pastEndS);
+        Feed.Health health = endUncertain ? reported : state.getHealth(nowS);
+        boolean uncertain = endUncertain || (pastEndS < nowS && state.getHealth(pastEndS) != health);
         Event.Builder event = cause.toBuilder().setRequestId(feed.getFeedId());
         if (!cause.getCause().isEmpty() && cause.getDomain().isEmpty()) {
             event.setDomain(feed.getReportedOutage().getDomain())
