@@ -4,8 +4,7 @@ import argparse
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from signal import SIGKILL, SIGSTOP
-from threading import Event
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from uuid import uuid4
 
 from acceptance.cluster import Cluster, Node, signal_nodes, start_processes
@@ -18,6 +17,11 @@ CHAIN = Topology(
     [create_domain(domain_id, 3, 1000, 1000) for domain_id in "abc"],
     [create_link(f"{a}-{b}", a, b, b, CAPACITY_MBPS) for a, b in (("a", "b"), ("b", "c"))],
     [create_site("stadium-1", "a", CAPACITY_MBPS), create_site("studio-1", "c", CAPACITY_MBPS)],
+)
+BRANCHED_CHAIN = Topology(
+    [*CHAIN.domains, create_domain("d", 1, 1000, 1000)],
+    [*CHAIN.links, create_link("b-d", "b", "d", "d", CAPACITY_MBPS)],
+    [*CHAIN.sites, create_site("office-1", "d", CAPACITY_MBPS)],
 )
 RECOVERY_TIMEOUT_S = 600
 FEDERATION_PORTS = range(16_400, 17_000)
@@ -41,7 +45,7 @@ def back_up_domain(cluster: Cluster, domain_id: str) -> None:
 def restore_domain(cluster: Cluster, domain_id: str, kills_leader: bool = False) -> int:
     """Returns the number of charges once the domain serves. Times count from its first election."""
     nodes = cluster.list_nodes(domain_id)
-    lost_count = read_metric(cluster.find_leader(domain_id), "charges_total")
+    lost_count = read_metric(cluster.find_leader(domain_id), "charges_total") if kills_leader else 0
     signal_nodes(nodes, SIGKILL)
     options = ("--replace-data", "--keep-admitting", "--domain", domain_id)
     check_command(cluster, "carrier", "restore", cluster.work_directory / domain_id, *options)
@@ -97,25 +101,26 @@ def run_groups(cluster: Cluster, feed_count: int, restore_count: int) -> None:
     cluster.start_nodes()
     back_up_domain(cluster, "a")
     run_load(cluster, "preload", "--preload", feed_count, "--duration", 0, "--scale", 0.1)
-    body = {"source": "stadium-1", "destination": "studio-1", "mbps": 1, "duration_s": 3600}
+    body = {"source": "stadium-1", "mbps": 1, "duration_s": 3600}
 
-    def put_groups(url: str, stop: Event) -> None:
-        while not stop.is_set():
-            members = {f"member-{uuid4().hex}": body for _ in range(2)}
-            response = cluster.domains["a"].put_group_once(uuid4().hex, members, url=url)
-            assert response.status != 400, response
+    def put_group(url: str) -> int:
+        members = {f"member-{uuid4().hex}": body | {"destination": site} for site in ("studio-1", "office-1")}
+        return cluster.domains["a"].put_group_once(uuid4().hex, members, url=url).status
 
     for seed in range(2, 2 + restore_count):
-        leader, stop = cluster.find_leader("a"), Event()
+        urls = [cluster.find_leader("a").url] * 16
         with ThreadPoolExecutor(max_workers=20) as executor:
-            options = ("--rate", 2000, "--duration", 10, "--scale", 0.1, "--seed", seed)
+            options = ("--rate", 1000, "--duration", 15, "--scale", 0.1, "--seed", seed)
             executor.submit(cluster.run_command, "bench", "--customer", "jelvane", *options)
-            clients = [executor.submit(put_groups, leader.url, stop) for _ in range(16)]
             time.sleep(8)
-            leader.send_signal(SIGSTOP)
-            stop.set()
+            assert set(executor.map(put_group, urls)) == {201}
+            # The groups stay undecided, while the plain setups commit.
+            signal_nodes(cluster.list_nodes("d"), SIGSTOP)
+            executor.map(put_group, urls)
+            time.sleep(1)
             recovery = executor.submit(restore_domain, cluster, "a")
             wait_until("the origin has stopped", lambda: not any(node.find_pid() for node in cluster.list_nodes("a")))
+            signal_nodes(cluster.list_nodes("d"), SIGCONT)
             held_ids = list_held_ids(cluster)
             cluster.find_leader("a")
             start_s = time.monotonic()
@@ -123,8 +128,6 @@ def run_groups(cluster: Cluster, feed_count: int, restore_count: int) -> None:
             holds_s, member_count = time.monotonic() - start_s, sum("/member-" in held_id for held_id in held_ids)
             print(f"held_count={len(held_ids)} member_count={member_count} holds_s={holds_s:.1f}", flush=True)
             recovery.result()
-            for client in clients:
-                client.result()
     run_audit(cluster, "preload")
 
 
@@ -166,7 +169,7 @@ def main() -> None:
     )
     parser.add_argument("--groups", action="store_true", help="restore under load, and time the holds of lost groups")
     arguments = parser.parse_args()
-    cluster = Cluster(CHAIN)
+    cluster = Cluster(BRANCHED_CHAIN if arguments.groups else CHAIN)
     cluster.keep_directory = True
     print(f"work_directory={cluster.work_directory}, which a failure keeps", flush=True)
     try:

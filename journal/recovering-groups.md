@@ -44,3 +44,54 @@ A neighbour's decision belongs to an attempt. It does not show that the request 
 request's parameters, and it has no MAC of the origin, so a neighbour could block any request ID. The origin's own refusals reach no neighbour. A sound
 recovery would send every refusal to a neighbour before the client sees it: another replication round, and no refusal while the neighbours are down.
 `audit` now excuses a missing decision if the request preceded that domain's `resumed_at` (`1ceaa54`).
+
+## Defects of the independent check
+
+Commits `808e9e01` and `c7cda155`. `GroupRestoreTest` and `DisruptedRestoreTest` showed each defect before its fix.
+
+### Holds that waited for the scans
+
+The sibling search of `e8225e9` never ended in three cases, and the scan then decided:
+
+- It found another request with the group's arrival millisecond. Under load that is the usual case, and its test had no other request.
+- It found a member, but the hold was an earlier attempt whose `ABORT` was lost.
+- More than 20,000 commits followed the group.
+
+It now has a cursor, and ends at the first member. These are the three restores of `scripts/bench-recovery --groups --feeds 53000 --restores 3`, each with 32 held members.
+Both commits ran at the same time on the same 6 cores, at a machine load average of about 180, and both audits were clean.
+
+| Commit | Last hold, in s after the election | Recovery in s |
+| --- | --- | --- |
+| `56565891` | 24.1, 30.3, 30.9 | 42 to 50 |
+| `de63c7cf` | 4.6, 5.2, 5.6 | 41 to 50 |
+
+Two earlier versions of that benchmark did not show the defect. Killing the origin at an arbitrary moment caught no held member in three tries, and pausing its followers stops the plain commits too.
+
+**Still open:** a restored transit domain drops a `COMMIT` until its scan has returned that attempt, so the holds beyond it wait for the scan. To see it, drop the `COMMIT` that the domain
+forwards, restore it, and withhold its scan pages. Relaying the signal at once is unsound: it lacks the context of a replacement, which the domain's receipt must contain.
+
+### An outage that its owner has lost
+
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| The origins return the outage | A notice has neither its ID nor a receipt, so a neighbour could close a link. A lost withdrawal would bring it back. |
+| The gossip names the lost serials | It is not authenticated, so any domain could end another's outages. |
+| The owner withdraws a range of serials | One notice for every allocation, and a configuration change that the next restore would report as lost. |
+| The origin sends `VERIFY` for each impaired reservation | The cost follows the impaired feeds, and the owner stores nothing. |
+
+The outage ends at the time of the answer. The end of the recovery would be more exact, but could precede a real withdrawal that a restored origin has yet to hear of.
+
+### Slow reroutes
+
+A reroute without a reachable route waited for its deadline, and kept its slot in the window until the next tick. That is 64 feeds in 2 s, or 375 s for 12,000, which fits the four minutes
+that the check saw. In the simulation, none of 100 feeds behind 1,000 such reroutes had moved after 5 s; now all have. Such a reroute is refused at once. Freeing only its slot would leave the
+number of negotiations unbounded. The cost is a `refused` event and a delay of one pass if a failover outlasts the 300 ms after which a neighbour counts as unreachable.
+
+A reroute that waits behind stalled holds still keeps its slot until the tick. Refusing it at once would store a refusal in every pass, because a quote does not see holds.
+
+### The lost backup
+
+The write-off and the repeated `COMMIT` were a wrong lead. A primary and its backup return from different neighbours. If a later `extends` or `replaces` of the primary came first, the revision
+that had added the backup counted as superseded, and the feed had `backup: false` from the recovery on. Such a revision now still sets its own leg.
