@@ -82,4 +82,4 @@ The change had three consequences:
 - An offline backup accepts a disk that a peer has shown to be old. It is an older backup, and its restore recovers from the neighbours like any other.
 
 We had expected a lasting leader for every order of start. That was wrong for seed 1483 of 1,800, in which reverted machines start seconds apart. Two nodes found no evidence, elected a leader and committed entries.
-The third then brought a later term, because its snapshot followed an election. Both sides had committed entries that the other lacked, and neither discards those, so the domain needs a restore. The test accepts that outcome.
+The third then brought a longer log of that same term, because its snapshot followed an election. Both sides had committed entries that the other lacked, and neither discards those, so the domain needs a restore. No node logs the divergence, because the new leader never commits. The test accepts that outcome.

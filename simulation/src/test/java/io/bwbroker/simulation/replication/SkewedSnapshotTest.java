@@ -3,8 +3,11 @@ package io.bwbroker.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -63,8 +66,8 @@ class SkewedSnapshotTest {
         }
         fixture.waitUntil("a member has led", () -> !fixture.history.termsWithLeader.isEmpty());
         fixture.scheduler.runFor(5000);
-        // A late member with a later term deposes that leader, and neither side discards its committed entries.
-        if (snapshotsSpanElection && group.findLeader() < 0 && hasDivergedMember()) {
+        // A late member with a better log deposes that leader, and neither side discards its committed entries.
+        if (snapshotsSpanElection && group.findLeader() < 0 && hasForked()) {
             return;
         }
         fixture.waitUntil("a member leads", () -> group.findLeader() >= 0);
@@ -103,9 +106,23 @@ class SkewedSnapshotTest {
         return snapshots;
     }
 
-    private boolean hasDivergedMember() {
-        return fixture.getRunningMembers()
-                .anyMatch(index -> group.getDisk(index).read("diverged") != null);
+    /** Returns whether two members have applied different entries at one offset. */
+    private boolean hasForked() {
+        Map<Long, byte[]> batchesByOffset = new HashMap<>();
+        for (int index = 0; index < group.getMemberCount(); index++) {
+            SimulatedDisk disk = group.getDisk(index);
+            long appliedOffset =
+                    group.getProcess(index).getReplica().getStatistics().appliedOffset();
+            for (long offset = disk.getLogStartOffset(); offset < appliedOffset; offset++) {
+                byte[] batch = disk.batches
+                        .get((int) (offset - disk.getLogStartOffset()))
+                        .bytes();
+                if (!Arrays.equals(batchesByOffset.computeIfAbsent(offset, _ -> batch), batch)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private List<Integer> shuffleMembers() {
