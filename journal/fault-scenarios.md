@@ -90,3 +90,9 @@ The runs were minutes apart under different outside load, so they do not rank th
   machine the whole generator therefore gets about the CPU of one node, which shows as generator lag.
 - The audit checked 1,000,000 synthetic reservations with 5,000,000 charges, without HTTP and JSON, in 61 s of CPU and
   a 2 GiB heap.
+
+## Holds beyond 10 s on an overloaded machine
+
+At `d488aee` we ran 35 scenarios on `medium`, two at a time on 10 CPUs of a shared machine. Two failed: holds remained for 10.6 s in `wiped-disk` and for 10.3 s in `rolled-back-disk`.
+Both audits were clean. Their p99 was 21 and 16 s, with 13,412 and 5,187 answers of 429, and domains without a fault held elections. In both, holds of the faulty node's domain
+were about 6 s old when that node became the leader. We did not establish the cause, and changed nothing.
