@@ -2,12 +2,22 @@
 
 ## Problem
 
-The state thread of a transit leader limits its domain. It needed 18 to 19 µs per setup and allocated 8.9 KB; the budget was 12 µs. In async-profiler's samples
+The state thread of a transit leader limits its domain. It needed 18 to 19 µs per setup on a busy machine and allocated 8.9 KB; the budget was 12 µs. In async-profiler's samples
 it mostly waited for cache misses: a setup is touched six times, with thousands of others in between. MACs and the receipt took 2.6 µs.
 
 ## Result
 
-`scripts/bench-transit 400000`, both builds at the same time on a 32-core machine with a load of 50 to 60, so the rates mean nothing. **The budget is missed.**
+`scripts/bench-transit 500000`, alternating, on 24 cores of a nearly idle machine that also ran the origins and the generator. The later build has every change of this
+page, and the other commits of those minutes. **The goal of 100,000/s is missed.**
+
+| | `d488aee` | After |
+| --- | --- | --- |
+| Setups/s | 58,792; 58,829; 41,693 | 68,290; 62,193; 48,623 |
+| Leader's state thread, µs per setup | 14.4; 14.5; 17.6 | 10.4; 10.5; 12.4 |
+| Leader's process | 26.4; 26.2; 33.1 | 23.3; 24.8; 28.9 |
+| An origin's state thread | 49.3; 50.3; 62.5 | 46.2; 47.2; 57.1 |
+
+`scripts/bench-transit 400000`, both builds at the same time on a 32-core machine with a load of 50 to 60, so the rates mean nothing. **There the budget is missed.**
 
 | µs per setup | `5656589` | With the seven changes below | The same, with the profiler attached |
 | --- | --- | --- | --- |
