@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * follower could replace its log while the first still imports, which would leave the leader with the only copy.
  */
 final class LogCompactor {
+    /** While no member needs a long tail, a short log recycles its segments instead of allocating new ones. */
+    private static final int EARLY_CHECKPOINT_DIVISOR = 8;
+
     private final ReplicaEnvironment environment;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
@@ -69,7 +72,7 @@ final class LogCompactor {
             pendingDeletion = nextDeletion;
             nextDeletion = null;
         }
-        if (pendingDeletion != null && isHeldByMajority(pendingDeletion)) {
+        if (pendingDeletion != null && countHolders(pendingDeletion) >= environment.getMajorityCount()) {
             deleteLogBefore(pendingDeletion);
             pendingDeletion = null;
         }
@@ -80,11 +83,14 @@ final class LogCompactor {
     }
 
     private boolean isCheckpointDue() {
-        return applier.getAppliedBytes() - checkpointBytes >= options.checkpointIntervalBytes()
+        long byteCount = applier.getAppliedBytes() - checkpointBytes;
+        return byteCount >= options.checkpointIntervalBytes()
+                || (byteCount > options.checkpointIntervalBytes() / EARLY_CHECKPOINT_DIVISOR
+                        && countHolders(checkpoint) == environment.memberCount())
                 || applier.getPosition().offset() - checkpoint.offset() >= options.checkpointIntervalEntries();
     }
 
-    private boolean isHeldByMajority(LogPosition position) {
+    private int countHolders(LogPosition position) {
         int holderCount = 1;
         for (int index = 0; index < environment.memberCount(); index++) {
             MessageHeader header = links.getLastHeader(index);
@@ -92,7 +98,7 @@ final class LogCompactor {
                 holderCount++;
             }
         }
-        return holderCount >= environment.getMajorityCount();
+        return holderCount;
     }
 
     private void deleteLogBefore(LogPosition position) {

@@ -20,7 +20,9 @@ final class RocksOptions implements AutoCloseable {
     /** RocksDB reserves 10 for other files. It opens table files on demand, and closes the least recently used. */
     static final int MAX_OPEN_FILE_COUNT = 42;
 
-    private static final long MEMTABLE_BYTES = 4 << 20;
+    /** Above the size of an early checkpoint, so that the two cause one flush. */
+    private static final long MEMTABLE_BYTES = 6 << 20;
+
     private static final long BLOCK_CACHE_BYTES = 2 << 20;
     private static final double FILTER_BITS_PER_KEY = 12;
     private static final long WRITE_BYTES_PER_S = 128 << 20;
@@ -44,8 +46,7 @@ final class RocksOptions implements AutoCloseable {
                     .setMemtablePrefixBloomSizeRatio(0.02)
                     // Its flushes are small, and level compaction would rewrite all of level 1 for every few.
                     .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                    .setLevel0FileNumCompactionTrigger(8)
-                    .setCompressionType(CompressionType.LZ4_COMPRESSION);
+                    .setLevel0FileNumCompactionTrigger(8);
             blockOptions = configureFamily(createOptionsWithoutRewrites(), createTableConfig(cache));
         }
     }
@@ -89,7 +90,6 @@ final class RocksOptions implements AutoCloseable {
         properties.setProperty("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
         return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setTtl(0)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(1)
                 .setLevelCompactionDynamicLevelBytes(false)
                 .setMaxBytesForLevelBase(1L << 40);
@@ -97,6 +97,7 @@ final class RocksOptions implements AutoCloseable {
 
     private static ColumnFamilyOptions configureFamily(ColumnFamilyOptions options, BlockBasedTableConfig tableConfig) {
         return options.setTableFormatConfig(tableConfig)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(4)
                 .setArenaBlockSize(128 << 10)

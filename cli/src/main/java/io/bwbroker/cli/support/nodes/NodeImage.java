@@ -25,8 +25,7 @@ public final class NodeImage {
             "-Dio.netty.leakDetection.level=disabled",
             "-Dbwbroker.trimHeap=true",
             "-Dbwbroker.targetDelayMs=125",
-            "-Xmx512m",
-            "-Xmn32m");
+            "-Xmx1g");
 
     private final Installation installation;
     private final Path executable;
