@@ -11,10 +11,10 @@ from acceptance.topology import create_domain, create_link
 
 
 def damage_first_block(node: Node) -> None:
-    """Flips a bit near the start of the largest table file, which has the uncompressed blocks."""
-    with max(node.data_directory.glob("store/*/*.sst"), key=lambda file: file.stat().st_size).open("r+b") as file:
+    """Flips a bit near the start of the largest table file of the column family of blocks."""
+    paths = [path for path in node.data_directory.glob("store/*/*.sst") if b"nameblocks" in path.read_bytes()]
+    with max(paths, key=lambda path: path.stat().st_size).open("r+b") as file:
         content = file.read()
-        assert b"nameblocks" in content, f"file={file.name} has another column family name in its properties"
         file.seek(1000)
         file.write(bytes([content[1000] ^ 1]))
 

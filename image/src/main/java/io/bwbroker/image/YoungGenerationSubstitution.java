@@ -17,7 +17,7 @@ import org.graalvm.word.WordFactory;
 @TargetClass(className = "com.oracle.svm.core.genscavenge.BasicCollectionPolicies", innerClass = "BasicPolicy")
 final class YoungGenerationSubstitution {
     private static final class Sizing {
-        static final double TARGET_INTERVAL_NANOS = 4e9;
+        static final double TARGET_INTERVAL_NANOS = 3e9;
 
         static long lastCollectionNanos;
         static long sizeBytes;
@@ -37,9 +37,11 @@ final class YoungGenerationSubstitution {
     public void onCollectionEnd(boolean complete, GCCause cause) {
         long nowNanos = System.nanoTime();
         double factor = Math.min(2, Sizing.TARGET_INTERVAL_NANOS / (nowNanos - Sizing.lastCollectionNanos));
-        long freeBytes = getMaximumHeapSize().rawValue() - HeapImpl.getAccounting().getUsedBytes().rawValue();
+        long freeBytes = getMaximumHeapSize().rawValue()
+                - HeapImpl.getAccounting().getUsedBytes().rawValue();
         // An idle node runs a complete collection to return its memory.
-        Sizing.sizeBytes = complete ? 0 : Math.min((long) (getMaximumYoungGenerationSize().rawValue() * factor), freeBytes / 4);
+        Sizing.sizeBytes =
+                complete ? 0 : Math.min((long) (getMaximumYoungGenerationSize().rawValue() * factor), freeBytes / 4);
         Sizing.lastCollectionNanos = nowNanos;
     }
 }

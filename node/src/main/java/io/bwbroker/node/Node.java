@@ -101,7 +101,7 @@ final class Node {
                         peers.getNetworkProbe(),
                         System::nanoTime,
                         environment::getLocalTimeMs,
-                        new ProcessorPressure(ProcessorPressure.SYSTEM_FILE, System::nanoTime)::measurePercent,
+                        new ProcessorLoad(Path.of("/proc"), System::nanoTime)::measurePercent,
                         new Random(),
                         worker,
                         this::executeOnStateThread),

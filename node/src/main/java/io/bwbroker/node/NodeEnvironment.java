@@ -7,7 +7,7 @@ import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Directory;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
-import io.bwbroker.raft.replica.Replica;
+import io.bwbroker.raft.replica.RaftReplica;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.OptionalLong;
@@ -26,7 +26,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private Directory directory = Directory.getDefaultInstance();
-    private @Nullable Replica replica;
+    private @Nullable RaftReplica replica;
     private Runnable configListener = () -> {};
     private long domainTimeMs;
     /** The monotonic time at which {@code domainTimeMs} was read. */
@@ -41,7 +41,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     }
 
     /** The replica is constructed after the broker, which it drives. */
-    void setReplica(Replica newReplica) {
+    void setReplica(RaftReplica newReplica) {
         replica = newReplica;
     }
 
@@ -73,6 +73,11 @@ final class NodeEnvironment implements BrokerEnvironment {
             domainTimeMs = BrokerEnvironment.super.getDomainTimeMs();
         }
         return domainTimeMs;
+    }
+
+    @Override
+    public int getPacingDelayMs() {
+        return replica == null ? 0 : replica.getPacingDelayMs();
     }
 
     @Override

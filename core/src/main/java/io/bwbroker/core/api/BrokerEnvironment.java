@@ -23,6 +23,11 @@ public interface BrokerEnvironment {
         return majorityTimeMs.isPresent() ? majorityTimeMs.getAsLong() : getLocalTimeMs();
     }
 
+    /** Returns how long this leader collects records for an entry, which grows with the load on its machine. */
+    default int getPacingDelayMs() {
+        return 0;
+    }
+
     /** Returns the source of routing and backoff choices. */
     RandomGenerator getRandom();
 

@@ -9,7 +9,9 @@ public interface StateMachine {
         /** No answer waits for the records, so they may be held back briefly to share a disk sync. */
         DEFERRED,
         /** An answer waits for the next entry. */
-        AWAITED
+        AWAITED,
+        /** An entry has reached its size limit, so a delay would only limit the rate. */
+        FULL
     }
 
     /** Rebuilds all in-memory state from the store: at start-up, and after the store was replaced. Never as leader. */

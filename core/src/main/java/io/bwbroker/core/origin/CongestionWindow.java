@@ -4,6 +4,7 @@ import io.bwbroker.core.model.routing.Route;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * The number of requests that may be in progress toward one destination. It holds their mean round trip at a target, so
@@ -27,15 +28,15 @@ final class CongestionWindow {
 
     private final int maxSize;
     /** The target round trip is twice the route's base round trip plus this. */
-    private final int targetDelayMs;
+    private final IntSupplier targetDelayMs;
 
     private final Map<List<String>, Base> basesByRoute = new HashMap<>();
     private double size;
     private long targetMs;
 
-    CongestionWindow(int initialSize, int maxSize, int targetDelayMs) {
+    CongestionWindow(int initialSize, int maxSize, IntSupplier targetDelayMs) {
         this.targetDelayMs = targetDelayMs;
-        this.targetMs = targetDelayMs;
+        this.targetMs = targetDelayMs.getAsInt();
         this.maxSize = maxSize;
         this.size = Math.min(initialSize, maxSize);
     }
@@ -60,7 +61,7 @@ final class CongestionWindow {
 
     /** Grows the window by up to 1 for an early answer, and shrinks it by 1 for each further target that a late one took. */
     void recordRoundTrip(Route route, long roundTripMs, int activeCount, long nowMs) {
-        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + targetDelayMs;
+        targetMs = 2 * updateBaseMs(route, roundTripMs, nowMs) + targetDelayMs.getAsInt();
         changeSize(1 - (double) roundTripMs / targetMs, activeCount);
     }
 

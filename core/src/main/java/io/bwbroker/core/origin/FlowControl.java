@@ -56,8 +56,9 @@ final class FlowControl {
         return setupQueuesByDestination.values().stream().anyMatch(RequestQueue::hasWaiters);
     }
 
+    /** On a busy machine, pacing and the wait for processors delay a round trip however small the window is. */
     int getTargetDelayMs() {
-        return options.targetDelayMs();
+        return options.targetDelayMs() + 3 * environment.getPacingDelayMs();
     }
 
     void countRefusal(String customer) {

@@ -4,6 +4,7 @@ import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.state.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.IntSupplier;
 
 /**
  * Limits the open probes toward one destination. The probes of a race would otherwise queue in slow domains, ahead of
@@ -18,7 +19,7 @@ final class ProbeQueue {
     private final SequencedSet<Setup> waiters = new LinkedHashSet<>();
     private int openCount;
 
-    ProbeQueue(Scheduler scheduler, int maxWindowSize, int targetDelayMs) {
+    ProbeQueue(Scheduler scheduler, int maxWindowSize, IntSupplier targetDelayMs) {
         this.scheduler = scheduler;
         this.window = new CongestionWindow(INITIAL_WINDOW_SIZE, maxWindowSize, targetDelayMs);
     }

@@ -55,7 +55,7 @@ final class RequestQueue {
 
         ProbeQueue getProbeQueue() {
             if (probeQueue == null) {
-                probeQueue = new ProbeQueue(scheduler, maxWindowSize, control.getTargetDelayMs());
+                probeQueue = new ProbeQueue(scheduler, maxWindowSize, control::getTargetDelayMs);
             }
             return probeQueue;
         }
@@ -150,7 +150,7 @@ final class RequestQueue {
         this.control = control;
         this.maxWindowSize = maxWindowSize;
         this.priorityQueue = priorityQueue;
-        this.window = new CongestionWindow(maxWindowSize, maxWindowSize, control.getTargetDelayMs());
+        this.window = new CongestionWindow(maxWindowSize, maxWindowSize, control::getTargetDelayMs);
     }
 
     /** Returns a permit, or null after it has queued or shed {@code call}. */

@@ -178,7 +178,10 @@ public final class LeaderLog {
         if (first == null) {
             return Urgency.NONE;
         }
-        return first.isAwaited() || unproposedEntries.size() > 1 ? Urgency.AWAITED : Urgency.DEFERRED;
+        if (unproposedEntries.size() > 1) {
+            return Urgency.FULL;
+        }
+        return first.isAwaited() ? Urgency.AWAITED : Urgency.DEFERRED;
     }
 
     public byte[] pollEntry() {

@@ -182,6 +182,19 @@ class FlowControlTest {
     }
 
     @Test
+    void busyMachineIsNotMistakenForQueueing() {
+        OverloadModel model = new OverloadModel(1);
+        Client client = model.createClient("jelvane", "z");
+        model.runFor(1000, () -> client.reserve(1));
+
+        model.pacingDelayMs = 40;
+        model.hub.distanceMs = 100;
+        model.runFor(3000, () -> client.reserve(1));
+
+        assertThat(client.maxLatencyMs).isBetween(200L, 260L);
+    }
+
+    @Test
     void signalLossCausesNoRefusal() {
         OverloadModel model = new OverloadModel(1);
         model.hub.lossProbability = 0.1;

@@ -106,6 +106,7 @@ final class OverloadModel {
     final Neighbour hub = new Neighbour("z");
     final Neighbour healthy = new Neighbour("y");
     final List<Broker> origins = new ArrayList<>();
+    int pacingDelayMs;
     long nowMs;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -168,6 +169,11 @@ final class OverloadModel {
                     @Override
                     public long getMonotonicMs() {
                         return nowMs;
+                    }
+
+                    @Override
+                    public int getPacingDelayMs() {
+                        return pacingDelayMs;
                     }
 
                     @Override

@@ -9,7 +9,10 @@ import org.apache.kafka.raft.QuorumState;
 final class EntryProposer {
     private static final int NOT_LEADING = -1;
 
-    private final IntSupplier processorPressurePercent;
+    /** A full entry gains nothing by waiting for the one in flight. Together they still fit in the log's cache. */
+    private static final int EXTRA_FULL_ENTRY_COUNT = 2;
+
+    private final IntSupplier processorLoadPercent;
     private final ReplicaOptions options;
     private final ReplicaClock clock;
     private final DurableRaftLog log;
@@ -24,18 +27,19 @@ final class EntryProposer {
 
     private long proposalTimeMs = Long.MAX_VALUE;
 
+    private int pacingDelayMs;
     private long readIntervalNanos;
     private long proposedEntryCount;
 
     EntryProposer(
-            IntSupplier processorPressurePercent,
+            IntSupplier processorLoadPercent,
             ReplicaOptions options,
             ReplicaClock clock,
             DurableRaftLog log,
             RaftEngine engine,
             EntryApplier applier,
             StateMachine stateMachine) {
-        this.processorPressurePercent = processorPressurePercent;
+        this.processorLoadPercent = processorLoadPercent;
         this.options = options;
         this.clock = clock;
         this.log = log;
@@ -80,16 +84,25 @@ final class EntryProposer {
         }
         if (urgency != scheduledUrgency) {
             scheduledUrgency = urgency;
-            int delayMs = urgency == StateMachine.Urgency.DEFERRED
-                    ? options.deferredEntryDelayMs()
-                    : Pacer.computeEntryDelayMs(processorPressurePercent.getAsInt(), options);
+            pacingDelayMs = Pacer.computeEntryDelayMs(processorLoadPercent.getAsInt(), options);
+            int delayMs = switch (urgency) {
+                case NONE, DEFERRED -> options.deferredEntryDelayMs();
+                case AWAITED -> pacingDelayMs;
+                case FULL -> 0;
+            };
             readIntervalNanos = urgency == StateMachine.Urgency.DEFERRED ? 0 : Pacer.computeReadIntervalNanos(delayMs);
             proposalTimeMs = Math.min(proposalTimeMs, nowMs + delayMs);
         }
-        if (log.endOffset().offset() - applier.getPosition().offset() >= options.maxInFlightEntries()) {
+        int maxInFlightCount =
+                options.maxInFlightEntries() + (urgency == StateMachine.Urgency.FULL ? EXTRA_FULL_ENTRY_COUNT : 0);
+        if (log.endOffset().offset() - applier.getPosition().offset() >= maxInFlightCount) {
             return ReplicaClock.NO_DEADLINE_MS;
         }
         return proposalTimeMs - nowMs;
+    }
+
+    int getPacingDelayMs() {
+        return pacingDelayMs;
     }
 
     long getReadIntervalNanos() {

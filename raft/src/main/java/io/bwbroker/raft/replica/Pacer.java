@@ -6,18 +6,17 @@ import java.util.concurrent.TimeUnit;
 /**
  * The pacing rule: how long a leader collects records before it proposes them as one entry, and how often it reads
  * its sockets meanwhile. An entry and a wake-up each cost processor time however little they carry, so both intervals
- * grow with the pressure on the processors. Slow disks and distant members need no rule: with one entry in flight, a
+ * grow with the load that other processes put on the machine. Slow disks and distant members need no rule: with one entry in flight, a
  * long round already makes the next entry larger. See journal/pressure-pacing.md.
  */
 final class Pacer {
-    private record Point(int pressurePercent, int delayMs) {}
+    private record Point(int loadPercent, int delayMs) {}
 
     /** From here on, throughput matters more than latency. */
-    private static final Point SATURATION = new Point(30, 11);
+    private static final Point SATURATION = new Point(50, 10);
 
-    /** Below the first point, the pressure is only the time that idle processors take to wake up. */
-    private static final List<Point> CURVE =
-            List.of(new Point(15, 0), new Point(20, 10), SATURATION, new Point(50, 30), new Point(100, 40));
+    /** A kickoff of the full federation on 32 cores lies between the second point and {@link #SATURATION}. */
+    private static final List<Point> CURVE = List.of(new Point(15, 0), new Point(22, 9), SATURATION, new Point(78, 40));
 
     private Pacer() {}
 
@@ -29,16 +28,14 @@ final class Pacer {
         return TimeUnit.MILLISECONDS.toNanos(Math.max(0, entryDelayMs - SATURATION.delayMs)) / 10;
     }
 
-    /** Interpolates {@link #CURVE} at {@code pressurePercent}, within the limits of {@code options}. */
-    static int computeEntryDelayMs(int pressurePercent, ReplicaOptions options) {
+    /** Interpolates {@link #CURVE} at {@code loadPercent}, within the limits of {@code options}. */
+    static int computeEntryDelayMs(int loadPercent, ReplicaOptions options) {
         int delayMs = 0;
         for (int index = 1; index < CURVE.size(); index++) {
             Point start = CURVE.get(index - 1);
             Point end = CURVE.get(index);
-            int width = end.pressurePercent - start.pressurePercent;
-            delayMs += (end.delayMs - start.delayMs)
-                    * Math.clamp(pressurePercent - start.pressurePercent, 0, width)
-                    / width;
+            int width = end.loadPercent - start.loadPercent;
+            delayMs += (end.delayMs - start.delayMs) * Math.clamp(loadPercent - start.loadPercent, 0, width) / width;
         }
         return Math.max(options.minEntryIntervalMs(), Math.min(delayMs, options.maxEntryIntervalMs()));
     }

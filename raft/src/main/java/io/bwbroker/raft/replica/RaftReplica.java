@@ -77,7 +77,7 @@ public final class RaftReplica implements Replica {
         links = new MemberLinks(environment, options, clock);
         applyScheduler = new ApplyScheduler(options, clock, applier);
         proposer = new EntryProposer(
-                environment.processorPressurePercent(), options, clock, log, engine, applier, stateMachine);
+                environment.processorLoadPercent(), options, clock, log, engine, applier, stateMachine);
         TermHistory termHistory = new TermHistory(metadata, log);
         fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
@@ -156,6 +156,11 @@ public final class RaftReplica implements Replica {
     /** Returns the least time that {@link Pacer} currently asks the state thread to leave between two reads of its sockets. */
     public long getReadIntervalNanos() {
         return proposer.getReadIntervalNanos();
+    }
+
+    /** Returns the latest delay that {@link Pacer} has chosen for an entry. */
+    public int getPacingDelayMs() {
+        return proposer.getPacingDelayMs();
     }
 
     private boolean hasAwaitedSyncFinished() {

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  *
  * @param monotonicNanos a clock that never decreases, such as {@link System#nanoTime}
  * @param wallClockMs Unix time, used only for {@link Replica#getMajorityTimeMs}
- * @param processorPressurePercent the recent share of time in which a thread of the machine waited for a processor
+ * @param processorLoadPercent the recent share of the machine's processor time that other processes used
  * @param worker runs blocking work
  * @param stateThread runs a task on the state thread, which calls {@link Replica#poll} afterwards
  */
@@ -23,7 +23,7 @@ public record ReplicaEnvironment(
         NetworkProbe networkProbe,
         LongSupplier monotonicNanos,
         LongSupplier wallClockMs,
-        IntSupplier processorPressurePercent,
+        IntSupplier processorLoadPercent,
         Random random,
         Executor worker,
         Executor stateThread) {

@@ -66,7 +66,7 @@ public record ReplicaOptions(
                 settings.readInteger("fetchTimeoutMs", 500),
                 settings.readInteger("electionTimeoutMs", 200),
                 settings.readInteger("maxInFlightEntries", 1),
-                // Raise it where many nodes share a machine whose kernel reports no processor pressure.
+                // Raise it where many nodes share a machine without Linux's /proc.
                 // See journal/pressure-pacing.md.
                 settings.readInteger("minEntryIntervalMs", 0),
                 settings.readInteger("maxEntryIntervalMs", 40),

@@ -8,8 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * Merges and compresses the files of the ledger's blocks. A flush writes a small, uncompressed file, so that a burst of
- * setups pays for no compression. Thread-safe.
+ * Merges the small files of ledger blocks that flushes write. It waits for the end of a burst if it can. Thread-safe.
  */
 final class BlockMerger implements AutoCloseable {
     /** The store is idle if it has written no batch for this long. */

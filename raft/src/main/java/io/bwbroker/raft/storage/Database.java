@@ -225,7 +225,7 @@ final class Database implements AutoCloseable {
         });
     }
 
-    /** Merges the oldest uncompressed files of blocks into a compressed one, if there are {@code minFileCount}, and returns whether it did. */
+    /** Merges the oldest unmerged files of blocks into one, if there are {@code minFileCount}, and returns whether it did. */
     boolean mergeBlockFiles(int minFileCount) {
         return callNative(() -> {
             List<LevelMetaData> levels =

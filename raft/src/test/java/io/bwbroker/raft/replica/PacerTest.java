@@ -8,24 +8,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
     @ParameterizedTest
-    @CsvSource({"0, 0", "15, 0", "17, 4", "20, 10", "29, 10", "40, 20", "50, 30", "100, 40", "120, 40"})
-    void delayGrowsWithThePressure(int pressurePercent, int expectedDelayMs) {
-        assertThat(Pacer.computeEntryDelayMs(pressurePercent, ReplicaOptions.DEFAULT))
+    @CsvSource({"0, 0", "15, 0", "19, 5", "22, 9", "49, 9", "50, 10", "64, 25", "78, 40", "100, 40"})
+    void delayGrowsWithTheLoad(int loadPercent, int expectedDelayMs) {
+        assertThat(Pacer.computeEntryDelayMs(loadPercent, ReplicaOptions.DEFAULT))
                 .isEqualTo(expectedDelayMs);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "11, 0", "30, 1900000"})
+    @CsvSource({"0, 0", "10, 0", "30, 2000000"})
     void readsAreBatchedOnlyNearSaturation(int entryDelayMs, long expectedIntervalNanos) {
         assertThat(Pacer.computeReadIntervalNanos(entryDelayMs)).isEqualTo(expectedIntervalNanos);
     }
 
     @ParameterizedTest
     @CsvSource({"minEntryIntervalMs, 10, 0, 10", "minEntryIntervalMs, 60, 100, 60", "maxEntryIntervalMs, 0, 100, 0"})
-    void settingsLimitTheDelay(String name, String value, int pressurePercent, int expectedDelayMs) {
+    void settingsLimitTheDelay(String name, String value, int loadPercent, int expectedDelayMs) {
         Properties properties = new Properties();
         properties.setProperty("bwbroker." + name, value);
-        assertThat(Pacer.computeEntryDelayMs(pressurePercent, ReplicaOptions.fromProperties(properties)))
+        assertThat(Pacer.computeEntryDelayMs(loadPercent, ReplicaOptions.fromProperties(properties)))
                 .isEqualTo(expectedDelayMs);
     }
 }

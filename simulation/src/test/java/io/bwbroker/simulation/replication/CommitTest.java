@@ -32,11 +32,16 @@ class CommitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"AWAITED, 0, 0, 3", "AWAITED, 100, 40, 44", "DEFERRED, 0, 50, 54", "DEFERRED, 100, 50, 54"})
-    void urgencyAndPressureSetTheDelayOfAnEntry(
-            Urgency urgency, int pressurePercent, long minDelayMs, long maxDelayMs) {
+    @CsvSource({
+        "AWAITED, 0, 0, 3",
+        "AWAITED, 100, 40, 44",
+        "FULL, 100, 0, 3",
+        "DEFERRED, 0, 50, 54",
+        "DEFERRED, 100, 50, 54"
+    })
+    void urgencyAndLoadSetTheDelayOfAnEntry(Urgency urgency, int loadPercent, long minDelayMs, long maxDelayMs) {
         GroupFixture fixture = GroupFixture.startGroup(3, 1);
-        fixture.group.setProcessorPressurePercent(pressurePercent);
+        fixture.group.setProcessorLoadPercent(loadPercent);
         fixture.scheduler.runFor(500);
         fixture.requestEntry(fixture.group.findLeader(), urgency, 64);
         assertThat(fixture.waitUntil("the entry is applied", () -> fixture.getCommittedCount() == 1))
@@ -47,6 +52,20 @@ class CommitTest {
     void minimumIntervalPacesEntries() {
         GroupFixture fixture = GroupFixture.startGroup(3, 1, GroupFixture.createOptions("minEntryIntervalMs", 10));
         assertThat(fixture.commitEntries(100)).isBetween(1000L, 1020L);
+    }
+
+    @Test
+    void logIsShortUnlessAMemberNeedsIt() {
+        GroupFixture fixture =
+                GroupFixture.startGroup(3, 1, GroupFixture.createOptions("checkpointIntervalBytes", 200_000));
+        SimulatedDisk disk = fixture.group.getDisk(fixture.group.findLeader());
+        fixture.commitEntries(1000);
+        assertThat(disk.getLogEndOffset() - disk.getLogStartOffset()).isLessThan(500);
+
+        long followerEndOffset = fixture.group.getDisk(fixture.getFollower(1)).getLogEndOffset();
+        fixture.group.crashMember(fixture.getFollower(1));
+        fixture.commitEntries(1400);
+        assertThat(disk.getLogStartOffset()).isLessThan(followerEndOffset);
     }
 
     @Test

@@ -42,7 +42,7 @@ public final class SimulatedGroup<M extends StateMachine> {
     private final ReplicaOptions options;
     private final Function<SimulatedProcess, M> stateMachineFactory;
     private final SimulatedNetwork network;
-    private int processorPressurePercent;
+    private int processorLoadPercent;
     private final List<Member> members = new ArrayList<>();
 
     public SimulatedGroup(
@@ -136,7 +136,7 @@ public final class SimulatedGroup<M extends StateMachine> {
                 member.probe,
                 scheduler::getNowNanos,
                 process::getWallClockMs,
-                () -> processorPressurePercent,
+                () -> processorLoadPercent,
                 new Random(random.nextLong()),
                 process::executeAfterDiskAccess,
                 process::execute);
@@ -251,8 +251,8 @@ public final class SimulatedGroup<M extends StateMachine> {
         network.resetConnection(index, peerIndex);
     }
 
-    void setProcessorPressurePercent(int percent) {
-        processorPressurePercent = percent;
+    void setProcessorLoadPercent(int percent) {
+        processorLoadPercent = percent;
     }
 
     void setRoundTripMs(long roundTripMs) {

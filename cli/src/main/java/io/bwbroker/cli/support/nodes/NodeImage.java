@@ -24,7 +24,6 @@ public final class NodeImage {
             "-XX:+ExitOnOutOfMemoryError",
             "-Dio.netty.leakDetection.level=disabled",
             "-Dbwbroker.trimHeap=true",
-            "-Dbwbroker.targetDelayMs=125",
             "-Xmx1g");
 
     private final Installation installation;

@@ -16,8 +16,11 @@ public final class NodeJvm {
     public static final long EXPECTED_RESIDENT_BYTES = 80L << 20;
 
     /** Optional settings: malloc reuses the pages of memtables, and RocksDB starts no shell to detect the C library. */
-    static final Map<String, String> ENVIRONMENT = Map.of("GLIBC_TUNABLES", "glibc.malloc.arena_max=2:glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x200000"
-    + ":glibc.malloc.mmap_threshold=0x400000:glibc.malloc.trim_threshold=0x1000000", "ROCKSDB_MUSL_LIBC", "false");
+    static final Map<String, String> ENVIRONMENT = Map.of(
+            "GLIBC_TUNABLES",
+            "glibc.malloc.arena_max=2:glibc.malloc.mmap_threshold=0x400000:glibc.malloc.trim_threshold=0x1000000",
+            "ROCKSDB_MUSL_LIBC",
+            "false");
 
     private static final String OPTIONS_VARIABLE = "BWBROKER_NODE_OPTS";
 

@@ -1,0 +1,58 @@
+package io.bwbroker.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProcessorLoadTest {
+    private final Path directory;
+    private final ProcessorLoad load;
+    private long timeMs;
+
+    ProcessorLoadTest(@TempDir Path directory) {
+        this.directory = directory;
+        load = new ProcessorLoad(directory, () -> TimeUnit.MILLISECONDS.toNanos(timeMs));
+    }
+
+    /** The machine has one tick per millisecond. */
+    private int measureAt(long newTimeMs, long ownTicks, long otherTicks, long stealTicks) throws IOException {
+        timeMs = newTimeMs;
+        long idleTicks = newTimeMs - ownTicks - otherTicks;
+        Files.writeString(
+                directory.resolve("stat"),
+                "cpu  %d 0 %d %d %d 0 0 %d 0 0\ncpu0 1\n"
+                        .formatted(ownTicks, otherTicks, idleTicks / 2, idleTicks - idleTicks / 2, stealTicks));
+        Files.writeString(
+                Files.createDirectories(directory.resolve("self")).resolve("stat"),
+                "7 (a) b) S 1 7 7 0 -1 4194304 90 0 0 0 %d %d 0 0 20 0\n"
+                        .formatted(ownTicks / 2, ownTicks - ownTicks / 2));
+        return load.measurePercent();
+    }
+
+    @Test
+    void approachesTheLoadAndForgetsAPeakWhileIdle() throws IOException {
+        assertThat(measureAt(1000, 0, 900, 0)).isZero();
+        assertThat(measureAt(1250, 0, 1000, 0)).isEqualTo(20);
+        assertThat(measureAt(1499, 0, 1200, 100)).isEqualTo(20);
+        assertThat(measureAt(1500, 0, 1200, 100)).isEqualTo(50);
+        assertThat(measureAt(11_500, 0, 1300, 100)).isEqualTo(2);
+    }
+
+    @Test
+    void ownWorkIsNoLoad() throws IOException {
+        measureAt(1000, 0, 0, 0);
+        assertThat(measureAt(1250, 200, 0, 0)).isZero();
+    }
+
+    @Test
+    void missingFilesMeanNoLoad() {
+        for (timeMs = 1000; timeMs < 2000; timeMs += 250) {
+            assertThat(load.measurePercent()).isZero();
+        }
+    }
+}
