@@ -90,7 +90,8 @@ final class EntryProposer {
                 case AWAITED -> pacingDelayMs;
                 case FULL -> 0;
             };
-            readIntervalNanos = urgency == StateMachine.Urgency.DEFERRED ? 0 : Pacer.computeReadIntervalNanos(delayMs);
+            readIntervalNanos =
+                    urgency == StateMachine.Urgency.DEFERRED ? 0 : Pacer.computeReadIntervalNanos(pacingDelayMs);
             proposalTimeMs = Math.min(proposalTimeMs, nowMs + delayMs);
         }
         int maxInFlightCount =

@@ -13,10 +13,11 @@ final class Pacer {
     private record Point(int loadPercent, int delayMs) {}
 
     /** From here on, throughput matters more than latency. */
-    private static final Point SATURATION = new Point(50, 10);
+    private static final Point SATURATION = new Point(55, 10);
 
     /** A kickoff of the full federation on 32 cores lies between the second point and {@link #SATURATION}. */
-    private static final List<Point> CURVE = List.of(new Point(15, 0), new Point(22, 9), SATURATION, new Point(78, 40));
+    private static final List<Point> CURVE =
+            List.of(new Point(15, 0), new Point(22, 9), SATURATION, new Point(80, 32), new Point(100, 40));
 
     private Pacer() {}
 

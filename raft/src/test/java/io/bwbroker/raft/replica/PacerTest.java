@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
     @ParameterizedTest
-    @CsvSource({"0, 0", "15, 0", "19, 5", "22, 9", "49, 9", "50, 10", "64, 25", "78, 40", "100, 40"})
+    @CsvSource({"0, 0", "15, 0", "19, 5", "22, 9", "54, 9", "55, 10", "70, 23", "80, 32", "100, 40"})
     void delayGrowsWithTheLoad(int loadPercent, int expectedDelayMs) {
         assertThat(Pacer.computeEntryDelayMs(loadPercent, ReplicaOptions.DEFAULT))
                 .isEqualTo(expectedDelayMs);

@@ -14,6 +14,7 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.proto.Attempt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -149,8 +150,9 @@ class StoreLayoutTest {
         // Unlike Files.size, File.length does not throw for a file that a compaction has just deleted.
         try (Stream<Path> paths = Files.list(directory.resolve("rows-1"))) {
             return paths.filter(path -> path.toString().endsWith(".sst"))
+                    .filter(path -> assertDoesNotThrow(() -> Files.readString(path, StandardCharsets.ISO_8859_1))
+                            .contains("nameblocks"))
                     .map(path -> path.toFile().length())
-                    .filter(size -> size > LARGE_VALUE_BYTES)
                     .toList();
         }
     }
@@ -166,7 +168,7 @@ class StoreLayoutTest {
     }
 
     @Test
-    void openFilesAreBoundedAndAnIdleStoreMergesAndCompressesThem() throws IOException {
+    void openFilesAreBoundedAndAnIdleStoreMergesThem() throws IOException {
         int blockCount = 65;
         List<StringValue> blocks = IntStream.range(0, blockCount)
                 .mapToObj(StoreLayoutTest::createBlock)
@@ -182,14 +184,13 @@ class StoreLayoutTest {
         }
         assertThat(listBlockFileSizes()).hasSizeGreaterThan(RocksOptions.MAX_OPEN_FILE_COUNT);
         try (RocksStore store = new RocksStore(directory, stateThread, Duration.ofMillis(10))) {
-            long maxBytes = 8L * blocks.getLast().getSerializedSize();
-            stateThread.runUntil(() -> assertDoesNotThrow(this::listBlockFileSizes).stream()
-                            .mapToLong(Long::longValue)
-                            .sum()
-                    < maxBytes);
+            stateThread.runUntil(
+                    () -> directory.resolve("rows-1").toFile().list((_, name) -> name.endsWith(".sst")).length <= 12);
             assertThat(listValues(store, Table.BLOCK)).isEqualTo(blocks);
         }
         assertThat(listBlockFileSizes()).hasSizeBetween(1, 4);
+        assertThat(listBlockFileSizes().stream().mapToLong(Long::longValue).sum())
+                .isLessThan(8L * blocks.getLast().getSerializedSize());
     }
 
     @Test
