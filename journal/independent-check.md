@@ -293,3 +293,56 @@ The leader's state thread used about 30 s of CPU time in about 33 s of load on b
 - The checker first counted `releasing` reservations as a part of their leg, and reported some 60 sound revisions.
 - It reported 276 missing charges on the final commit. The listings are no single snapshot, and the slow reroutes above were still running. Read again after those had ended, none was missing.
 - The halting revision occurred in one of the first eight federations. A workload with more backups of backups hit it within 5 s, and halted nothing after the fix.
+
+## Repeated check at `87d2f4dd`
+
+A model that wrote none of the product repeated the previous check with new scripts: three federations of 30 JVMs on six machines of 8 vCPUs, each with 80,000 reservations
+and a client machine. The promises are those of the previous table, except that `capacity` refusals were not verified, and of a revision's legs only the feed's health and overlaps of the primary.
+Each of twelve falsifications of a record was reported.
+
+In 235 s all three had a partition, a one-way partition, a paused machine, a power loss of one machine and one of all six. Twelve links in each were over 99% full.
+
+| Further faults | Calls | Reservations | Longest hold in s |
+| --- | --- | --- | --- |
+| Old disks on one machine and empty ones on another; an origin killed with a carrier, which is written off | 233,923 | 120,643 | 5.6 |
+| The hub restored without an outage; the busiest origin restored from an empty backup; a carrier written off at once | 230,410 | 118,816 | 10.0 |
+| Seven domains rolled back, each to snapshots 0.2 to 1.2 s apart; an origin restored | 247,741 | 126,864 | 6.1 |
+
+No node halted, no link was overbooked, no confirmed reservation was lost and no charge was wrong. `audit` and `reconcile` exited with 0 on the third federation, and with 2 on the others, which lack a carrier.
+
+Eight of the ten open defects did not recur, in 2,738 feed `DELETE`s that raced `diverse_from` and 22,618 revisions. The lost backup and the missing `restored` had only the random load,
+and no directed steps. The 410 after 201 was not tried again. 656 retries of revisions that had bought nothing got another answer after a recovery, as `docs/recovery.md` states.
+
+To fill the log entries, the transit domain below also took 1.8 million setups at up to about 75,000/s while each of its machines lost power in turn. The audit of the clients' histories was clean.
+
+### New defects
+
+| Defect | Steps | Seen |
+| --- | --- | --- |
+| A request is refused after 60 s instead of 4 s, with 1,114 decisions at its origin. | Fill every route but those through a dead carrier with four neighbours. Book from an origin that is not one of them. | Twice, on one machine at `6ab82f87` |
+| A group keeps its holds for 10.0 s, although the deadline is at most 8 s. | The same topology under load, a minute after the write-off | Once; one directed try did not reproduce it |
+| The origin's credit for a domain beyond a written-off carrier is less than that domain's own, by its setup fee. | The carrier fails under load. Five of these reservations had been replaced. | 16 in two write-offs |
+| That credit is greater than the domain's own, by under 9,000 micros. | Restore the origin, and write off the carrier of a running feed at once. | 19 in one write-off |
+
+### The transit domain again
+
+The layout is unchanged. Six generators kept 12,000 requests open, and the builds alternated. No request was refused. Steal time was at most 0.3% on the leader and 3.8% elsewhere.
+
+| Build | Setups/s over 30 s, warm-up included | In the last 10 s | State thread busy, in % |
+| --- | --- | --- | --- |
+| `87d2f4dd` | 69,700; 63,300; 68,900 | 80,100; 78,300; 84,600 | 74, 72, 69 |
+| `afa51d9` | 35,800; 30,400; 42,500 | 43,600; 31,700; 48,300 | 83, 70, 82 |
+
+The ratio of the medians is **1.92**, and 100,000/s is **missed**. With 31,500 open requests, one run reached 75,000/s with the state thread 66% busy, so that thread was not saturated.
+With `shedThreshold=2048` as well, one run on another leader reached 80,800/s, and 102,900/s in its last 10 s, with that thread 59% busy and the origins' machines 60 to 72%. We did not find the limit.
+
+### Changed expectations in `0a631325..87d2f4dd`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `change_promises.py`, `LedgerChecker` | `releasing` after the 201 needs a recently unreachable path. | Stricter |
+| `FeedChecker`, for `DomainModel.checkExtension` | Requires the exact start, but checks it on arrival instead of at the commit, and trusts the feed's stored intent | Stricter overall |
+| `GroupRestoreTest` | Withholds every page with records, not only the last | Stricter |
+| `Outcomes` | The new field `group_release` may change after the outcome, like the other fields of a release. | As strict |
+| `PacerTest`, `StoreLayoutTest` | Exact values for the new pacing; the same size bound on the files of blocks | As strict |
+| `SkewedSnapshotTest` (new) | Accepts a domain without a leader if reverted machines start seconds apart and have forked | A limit of the product, which this check did not try |
