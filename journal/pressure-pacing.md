@@ -93,3 +93,12 @@ So an entry costs what it did, about 0.9 ms across a domain. The gain is from fe
 
 At 21,000/s the federation writes about 1 GB/s, which is near the disk's limit. Of 11.2 GB for 300,000 setups, **4.8 were zeros for new log segments**, 3.7 the log and 2.7 the store.
 Segments are recycled only after two checkpoints, which few nodes reach in 30 s. Sparse segments would save the zeros, but change what a power loss can leave, and were not tried.
+
+## The pressure was the wrong signal
+
+On a quiet virtual machine with Linux 7.3, a kickoff had a pressure of only 15%. The leaders hardly paced, and two bursts took 14.9 and 14.3 cores with a p99 of 37 and 56 ms.
+The pressure also fell from 36% to 6% at 22,000/s when the delay was fixed at 30 ms, so the rule backed off just when pacing helped.
+
+`87d2f4dd` uses the share of processor time that other processes use. Leaving out the node's own time answers our earlier objection to utilization. Steal time first counted as load, which
+gave a kickoff with 5 withheld cores a p99 of 46 to 50 ms, against 41 at a fixed 8 ms. It is now left out. The cost of the new signal: a small cluster beside unrelated work paces even if
+no thread waits. The upper part of the curve rests on single bursts on a noisy host (sustained-rate.md).
