@@ -96,6 +96,10 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
 
     /** Follows {@link #healAndCheckProgress} in a run without a rollback. */
     public void checkDisruptions() {
+        // A reroute may have started while the replicas caught up.
+        federation.getScheduler().runUntil(() -> findUnfinished(Set.of()) == null, REROUTE_TIMEOUT_MS);
+        String unfinished = findUnfinished(Set.of());
+        verify(unfinished == null, "%s", unfinished);
         for (DomainModel domain : model.getDomains()) {
             DisruptionChecker.checkDomain(model, domain);
             domain.feeds.checkEvents(
