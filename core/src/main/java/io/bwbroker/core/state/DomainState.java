@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DomainState {
     /** The version of log entries and of the store's rows. Each version reads all earlier ones. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     private final String domainId;
     private final Consumer<DomainConfig> configListener;

@@ -11,8 +11,11 @@ import java.util.zip.CRC32C;
 
 /** The encoding of a {@link StoreSnapshot.Chunk}: a CRC32C of the rest, a version, and length-prefixed keys and values. */
 final class ChunkCodec {
-    /** Version 1 has other keys for attempt records, which {@link StoreMigration} converts. Version 3 adds the tables of the ledger. */
-    private static final int FORMAT_VERSION = 3;
+    /**
+     * Version 1 has other keys for attempt records, which {@link StoreMigration} converts. Version 3 adds the tables of the
+     * ledger, and version 4 fields and tables that earlier releases would ignore.
+     */
+    private static final int FORMAT_VERSION = 4;
 
     private static final int HEADER_BYTES = 8;
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * write replaces the store's content. Thread-safe.
  */
 final class StoreDirectory implements AutoCloseable {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final String VERSION_NAME = "version";
     private static final String CURRENT_NAME = "current";
     private static final String CORRUPTION_NAME = "corruption";
@@ -44,8 +44,8 @@ final class StoreDirectory implements AutoCloseable {
     Database openCurrentDatabase() {
         List<Path> databaseDirectories = listDatabaseDirectories();
         byte[] version = metadata.read(VERSION_NAME);
-        if (version != null && Set.of(1, 2).contains(Ints.fromByteArray(version))) {
-            // StoreMigration is about to convert the store, so the release that wrote it must not open it again.
+        if (version != null && Set.of(1, 2, 3).contains(Ints.fromByteArray(version))) {
+            // This release is about to write to the store, so the release that wrote it must not open it again.
             metadata.write(VERSION_NAME, Ints.toByteArray(FORMAT_VERSION));
         } else if (version != null) {
             UnsupportedFormatException.checkVersion(directory, Ints.fromByteArray(version), FORMAT_VERSION);
