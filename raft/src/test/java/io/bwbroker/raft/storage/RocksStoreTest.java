@@ -241,10 +241,10 @@ class RocksStoreTest {
     void otherFormatVersionIsNotReportedAsCorruption() {
         createStore();
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            metadata.write("version", Ints.toByteArray(4));
+            metadata.write("version", Ints.toByteArray(5));
         }
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining("formatVersion=4");
+                .hasMessageContaining("formatVersion=5");
     }
 }

@@ -269,7 +269,7 @@ class StoreLayoutTest {
             }
         }
         try (FileMetadataStore metadata = FileMetadataStore.open(directory)) {
-            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(3));
+            assertThat(metadata.read("version")).isEqualTo(Ints.toByteArray(4));
         }
     }
 
@@ -296,7 +296,7 @@ class StoreLayoutTest {
     @Test
     void chunkOfALaterVersionIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(4, List.of())))
-                .withMessageContaining("formatVersion=4");
+                .isThrownBy(() -> ChunkCodec.decodeRows(encodeChunk(5, List.of())))
+                .withMessageContaining("formatVersion=5");
     }
 }
