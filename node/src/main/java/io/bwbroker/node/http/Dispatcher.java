@@ -34,8 +34,6 @@ public final class Dispatcher implements ConnectionSet.Handler {
     /** Covers the failures that no change of this node's status follows, such as a refused connection. */
     private static final long RETRY_INTERVAL_MS = 40;
 
-    private static final int MAX_TOKEN_RECHECK_COUNT = 64;
-
     /** Encoded on first use, and then shared, so that a shed request costs no JSON. */
     private static final class Problems {
         static final Response OVERLOADED = Response.createProblem(429, "the node has too many unanswered calls");
@@ -56,7 +54,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private List<HeldCall> heldCalls = new ArrayList<>();
     private @Nullable CachedProblem lastProblem;
     private boolean retryScheduled;
-    private int tokenRecheckCount;
+    private final List<ApiCall> unknownTokenCalls = new ArrayList<>();
+    private boolean recheckingTokens;
 
     public Dispatcher(
             ApiThreads threads,
@@ -195,7 +194,8 @@ public final class Dispatcher implements ConnectionSet.Handler {
     private void dispatchCall(ApiCall call, @Nullable Credential credential) {
         if (leaderLocator.isLeading()) {
             if (credential == null) {
-                recheckToken(call);
+                unknownTokenCalls.add(call);
+                recheckTokens();
             } else {
                 authorizeCall(call, credential);
             }
@@ -211,29 +211,35 @@ public final class Dispatcher implements ConnectionSet.Handler {
         }
     }
 
-    /** A deposed leader lacks the tokens that its successor has issued, so a 401 needs a linearizable read. */
-    private void recheckToken(ApiCall call) {
-        if (tokenRecheckCount == MAX_TOKEN_RECHECK_COUNT) {
-            call.respond(
-                    broker.getLocalView().getConfig().hasDirectory() ? Problems.UNKNOWN_TOKEN : Problems.NO_LEADER);
+    /**
+     * A deposed leader lacks the tokens that its successor has issued, so a 401 needs a linearizable read. One read is
+     * in progress at a time, and serves all calls that arrived before it.
+     */
+    private void recheckTokens() {
+        if (recheckingTokens || unknownTokenCalls.isEmpty()) {
             return;
         }
-        tokenRecheckCount++;
-        call.<DomainConfig>callBroker(
-                callback -> broker.read(DomainView::getConfig, callback),
-                config -> {
-                    tokenRecheckCount--;
-                    Credential credential = authenticator.findCredential(call.getExchange(), config);
-                    if (credential == null) {
-                        call.respond(Problems.UNKNOWN_TOKEN);
-                    } else {
-                        authorizeCall(call, credential);
-                    }
-                },
-                failure -> {
-                    tokenRecheckCount--;
-                    call.retry(getProblem(failure));
-                });
+        recheckingTokens = true;
+        List<ApiCall> calls = List.copyOf(unknownTokenCalls);
+        unknownTokenCalls.clear();
+        calls.getFirst()
+                .<DomainConfig>callBroker(
+                        callback -> broker.read(DomainView::getConfig, callback),
+                        config -> finishRecheck(calls, call -> {
+                            Credential credential = authenticator.findCredential(call.getExchange(), config);
+                            if (credential == null) {
+                                call.respond(Problems.UNKNOWN_TOKEN);
+                            } else {
+                                authorizeCall(call, credential);
+                            }
+                        }),
+                        failure -> finishRecheck(calls, call -> call.retry(getProblem(failure))));
+    }
+
+    private void finishRecheck(List<ApiCall> calls, Consumer<ApiCall> action) {
+        calls.forEach(action);
+        recheckingTokens = false;
+        recheckTokens();
     }
 
     private static void authorizeCall(ApiCall call, Credential credential) {

@@ -81,7 +81,7 @@ public record Route(
         return new Route(method, pattern, access, repeatable, lowPriority, List.of(names), maxBodyBytes, handler);
     }
 
-    /** A limit above {@link ApiLimits#MAX_BODY_BYTES} applies only to a caller whose token permits the call. */
+    /** A limit above {@link ApiLimits#MAX_BODY_BYTES} does not apply to a token of the wrong kind. */
     public Route withMaxBodyBytes(int byteCount) {
         return new Route(method, pattern, access, repeatable, lowPriority, queryParameters, byteCount, handler);
     }

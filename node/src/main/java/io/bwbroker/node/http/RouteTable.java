@@ -112,10 +112,13 @@ public final class RouteTable {
         return queryIndex < 0 ? uri : uri.substring(0, queryIndex);
     }
 
-    /** Returns 0 unless {@code credential} permits the call. */
+    /**
+     * Returns 0 if {@code credential} does not permit the call. A null {@code credential} gets the route's limit, because
+     * this node's configuration may lack a valid token.
+     */
     int getMaxBodyBytes(Exchange exchange, @Nullable Credential credential) {
         Match match = findMatch(exchange);
-        return match != null && credential != null && match.route().permits(credential)
+        return match != null && (credential == null || match.route().permits(credential))
                 ? match.route().maxBodyBytes()
                 : 0;
     }

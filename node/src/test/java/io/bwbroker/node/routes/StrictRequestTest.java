@@ -91,7 +91,8 @@ class StrictRequestTest extends ThreadingFixture {
                 .isEqualTo(maxBodyBytes);
         operator.send("PUT", "/echo", body + "x").expectJson(413);
         operator.withToken(OTHER_CUSTOMER_TOKEN).send("PUT", "/echo", body).expectJson(413);
-        operator.withToken("unknown").send("PUT", "/echo", body).expectJson(413);
+        operator.withToken("unknown").send("PUT", "/echo", body + "x").expectJson(413);
+        operator.withToken("unknown").send("PUT", "/echo", body).expectJson(401);
     }
 
     @Test

@@ -1,0 +1,56 @@
+package io.bwbroker.node.routes;
+
+import static io.bwbroker.node.routes.TestDomain.OPERATOR_TOKEN;
+import static java.net.http.HttpClient.Version.HTTP_2;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.raft.replica.Replica.Role;
+import java.net.http.HttpClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A token is valid from its creation to its revocation, whatever the called node knows. */
+class TokenValidityTest extends ThreadingFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP_1_1", "HTTP_2"})
+    void forwardsLargeBodyWithTokenThatFollowerLacks(HttpClient.Version version) throws Exception {
+        startDomain(3);
+        domain.electLeader(2, 0);
+        String token = createToken(2);
+        domain.setStatus(0, Role.FOLLOWER, 2);
+        String body = "{\"reservations\": [" + addFields("\"request_id\": \"r\"") + "]}" + " ".repeat(100_000);
+
+        domain.createClient(0, version, token).send("PUT", "/v1/groups/g", body).expectJson(201);
+    }
+
+    @Test
+    void deposedLeaderRejectsNoneOfManyCallsWithNewToken() throws Exception {
+        int callCount = 200;
+        startDomain(3);
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/directory", OPERATOR_TOKEN, "")))
+                    .isEqualTo(200);
+            domain.electLeader(2, 0);
+            String token = createToken(2);
+            for (int index = 0; index < callCount; index++) {
+                socket.writeRequest("GET", "/v1/directory", token, "");
+            }
+            socket.writeRequest("GET", "/v1/status", "", "");
+            assertThat(socket.readStatus(Http2Socket.ANY_STREAM)).isEqualTo(200);
+            domain.setStatus(0, Role.FOLLOWER, 2);
+
+            for (int index = 0; index < callCount; index++) {
+                assertThat(socket.readStatus(Http2Socket.ANY_STREAM)).isEqualTo(200);
+            }
+        }
+    }
+
+    private String createToken(int nodeIndex) {
+        return domain.createClient(nodeIndex, HTTP_2, OPERATOR_TOKEN)
+                .send("POST", "/v1/domain/tokens", "{\"customer\": \"new\"}")
+                .expectJson(201)
+                .get("token")
+                .asText();
+    }
+}
