@@ -61,7 +61,7 @@ final class Transaction {
             return reservation.getPhase() == Phase.CONFIRMED || reservation.getPhase() == Phase.RELEASING;
         }
 
-        /** Rule 6: a new leader cannot tell whether its predecessor has answered "confirmed". */
+        /** Rule 6: a state that is lost, or a leader of an earlier release, may have answered "confirmed". */
         boolean mayBeConfirmed() {
             return inherited && reservation.getPhase() == Phase.COMMITTING;
         }
@@ -387,9 +387,8 @@ final class Transaction {
         Reservation open = coordinator.getState().findOpenReservation(first.key);
         if (group == null && !Feeds.isChange(first.reservation) && open != null) {
             first.reservation = open.toBuilder().setPhase(Phase.CONFIRMED).build();
-            log.append(RecordCodec.encodeCompletion(first.key));
-            // Every domain has durably committed, so the answer need not wait for this record.
-            finish();
+            // Rule 7: without this record, a later leader would let a write-off end the request with another outcome.
+            log.append(RecordCodec.encodeCompletion(first.key)).runWhenDurable(this::finish);
             return;
         }
         if (group != null && awaitRecoveredReleases(group)) {

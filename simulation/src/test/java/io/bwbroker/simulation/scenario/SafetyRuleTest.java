@@ -220,10 +220,9 @@ class SafetyRuleTest {
     @Test
     void rule6NeverAnswersPendingAfterConfirmed() {
         scenario.dropSignals(envelope -> envelope.matches("d1", "d0", COMMITTED));
-        ClientCall<Reservation> first = scenario.reserve("r", 6_000);
+        scenario.reserve("r", 6_000);
         scenario.blockCommits("d0");
         scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", COMMITTED).getFirst());
-        assertThat(first.getValue().getPhase()).isEqualTo(CONFIRMED);
         scenario.failOver("d0");
 
         ClientCall<Reservation> retry = scenario.reserve("r", 6_000);
@@ -232,6 +231,20 @@ class SafetyRuleTest {
         assertUnavailable(retry);
         assertUnavailable(read);
         scenario.finishAndExpect("r", CONFIRMED);
+    }
+
+    @Test
+    void rule7CommitsConfirmationBeforeAnswering() {
+        scenario.dropSignals(envelope -> envelope.matches("d1", "d0", COMMITTED));
+        ClientCall<Reservation> call = scenario.reserve("r", 6_000);
+        scenario.blockCommits("d0");
+        scenario.deliver("d1", "d0", scenario.listSent("d1", "d0", COMMITTED).getFirst());
+        assertThat(call.isAnswered()).isFalse();
+
+        scenario.getGroup("d0").setCommitsBlocked(false);
+        scenario.runUntilSettled();
+
+        assertThat(call.getValue().getPhase()).isEqualTo(CONFIRMED);
     }
 
     @Test
