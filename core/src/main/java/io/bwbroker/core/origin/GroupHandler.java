@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,21 +227,22 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
     /** Answers once {@code findOperation} returns null for every member. */
     private void answerAfter(
             Group group, Function<Reservation, @Nullable Operation> findOperation, PendingCall<GroupStatus> call) {
-        for (Reservation member : listMembers(group).reversed()) {
-            Operation operation = findOperation.apply(member);
-            if (operation != null) {
-                operation.addListener(call, _ -> answerAfter(group, findOperation, call));
-                return;
-            }
-        }
-        for (Reservation released : listReservations(group, group.getReleasedRequestIdsList())) {
-            if (coordinator.findOperation(Reservations.createKey(released)) instanceof Release release
-                    && release.isProgressing()) {
-                release.addListener(call, _ -> answerAfter(group, findOperation, call));
-                return;
-            }
-        }
-        call.completeAfterBarrier(new Reply.Success<>(createStatus(group)));
+        Stream<Supplier<@Nullable Operation>> members = group.getRequestIdsList().stream()
+                .map(requestId -> () -> {
+                    Reservation member = coordinator.getFeeds().findReservation(group.getCustomer(), requestId);
+                    return member == null ? null : findOperation.apply(member);
+                });
+        Stream<Supplier<@Nullable Operation>> releases = group.getReleasedRequestIdsList().stream()
+                .map(requestId ->
+                        () -> coordinator.findOperation(StoreKeys.createReservationKey(group.getCustomer(), requestId))
+                                                instanceof Release release
+                                        && release.isProgressing()
+                                ? release
+                                : null);
+        Operation.awaitAll(
+                Stream.concat(members, releases).toList(),
+                call,
+                () -> call.completeAfterBarrier(new Reply.Success<>(createStatus(group))));
     }
 
     private GroupStatus createStatus(Group group) {

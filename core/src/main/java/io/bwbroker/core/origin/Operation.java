@@ -6,6 +6,7 @@ import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Work that the origin drives to its end for one reservation, and the calls that wait for that. */
@@ -40,6 +41,29 @@ abstract class Operation {
     /** Runs {@code action} when the operation ends. */
     final void addContinuation(Runnable action) {
         waiters.add(new Waiter(null, _ -> action.run()));
+    }
+
+    /** Runs {@code action} once all of {@code lookups} return null at the same time, unless {@code call} has been answered. */
+    static void awaitAll(
+            List<Supplier<@Nullable Operation>> lookups, PendingCalls.PendingCall<?> call, Runnable action) {
+        awaitFromIndex(0, lookups, call, action);
+    }
+
+    /** A notification continues at its own index, so that the number of lookups stays linear. */
+    private static void awaitFromIndex(
+            int startIndex,
+            List<Supplier<@Nullable Operation>> lookups,
+            PendingCalls.PendingCall<?> call,
+            Runnable action) {
+        for (int count = 0; count < lookups.size(); count++) {
+            int index = (startIndex + count) % lookups.size();
+            Operation operation = lookups.get(index).get();
+            if (operation != null) {
+                operation.addListener(call, _ -> awaitFromIndex(index, lookups, call, action));
+                return;
+            }
+        }
+        action.run();
     }
 
     final boolean hasListeners() {

@@ -53,6 +53,7 @@ final class Release extends Operation {
 
         @Override
         protected void onEvicted() {
+            finished = true;
             coordinator.unregisterAttempt(local);
             coordinator.removeRelease(key);
         }
@@ -63,6 +64,8 @@ final class Release extends Operation {
     private final Reservation reservation;
     private final ReleaseSignal signal;
     private final boolean inherited;
+
+    /** Also set by an eviction: this object then notifies nobody, and another one continues the release. */
     private boolean finished;
 
     /** {@code inherited} means that the release has begun earlier. */
@@ -81,7 +84,9 @@ final class Release extends Operation {
 
     /** A release that waits only for this domain's own log has not stalled. */
     boolean isProgressing() {
-        return !finished && !(signal.hasStalled() && getAttemptRecord().getCreditPending());
+        return !finished
+                && !((signal.hasStalled() || signal.isOnSilentPath())
+                        && getAttemptRecord().getCreditPending());
     }
 
     /** Returns whether a client may expect it to be released: by a state that a rollback has lost, or by its replacement. */

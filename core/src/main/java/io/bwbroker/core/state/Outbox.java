@@ -68,6 +68,11 @@ public final class Outbox {
             return stalled;
         }
 
+        /** Such an entry stalls after the current handler, and may then be evicted, so waiting for it would only add it again. */
+        public final boolean isOnSilentPath() {
+            return outbox != null && outbox.isSilent(outbox.findPath(this));
+        }
+
         public final long getFirstSendMs() {
             return firstSendMs;
         }
