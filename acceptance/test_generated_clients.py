@@ -1,6 +1,7 @@
 """Clients that OpenAPI Generator creates, with its default settings, from the document that a node serves."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -17,6 +18,15 @@ REPOSITORY = LAUNCHER.parent
 EXAMPLES = REPOSITORY / "examples" / "generated-clients"
 PYTHON_PACKAGES = ("pydantic>=2.11", "urllib3>=2.1", "python-dateutil", "typing-extensions")
 PYTHON_CHECK = "import dateutil, pydantic, urllib3; assert pydantic.VERSION >= '2' and urllib3.__version__ >= '2'"
+# The clients are generated without these fields of reservations and charges, as if a later release had added them.
+LATER_FIELDS = ("created_at", "billing_time")
+
+
+def remove_fields(document, names):
+    for name in names:
+        document, count = re.subn(rf"(?m)^ {{8}}{name}:.*\n(?: {{10}}.*\n)*|, {name}(?=[],])", "", document)
+        assert count, f"the document has no field with name={name}"
+    return document
 
 
 def run_program(*arguments, environment=None):
@@ -57,7 +67,8 @@ class GeneratedClientTest(ClusterTestCase):
         run_program("mvn", "-B", "-q", "-N", goal, f"-Dartifact={artifact}", f"-DoutputDirectory={directory}")
         cls.generator_jar = directory / f"openapi-generator-cli-{GENERATOR_VERSION}.jar"
         cls.document_file = directory / "openapi.yaml"
-        cls.document_file.write_text(cls.cluster.domains["a"].send_once("GET", "/v1/openapi.yaml", None).text)
+        document = cls.cluster.domains["a"].send_once("GET", "/v1/openapi.yaml", None).text
+        cls.document_file.write_text(remove_fields(document, LATER_FIELDS))
 
     def generate_client(self, language):
         directory = self.cluster.work_directory / language

@@ -8,7 +8,8 @@ info:
     leader's URL when the node knows it. Bandwidth is in Mbps and money in micros. Intervals are `[start, end)`.
     In a request, a null field counts as absent, and an unknown or repeated field is an error. An integer may have any
     notation, such as `6000.0`. Unknown or repeated query
-    parameters, and a body for an operation that takes none, get 400 and have no effect.
+    parameters, and a body for an operation that takes none, get 400 and have no effect. A later release may add fields
+    to any response.
 
     Operator listings are newline-delimited JSON. With `Accept: application/vnd.bwbroker.array+json`, which generated
     clients send, they are one JSON array instead.
@@ -1132,7 +1133,7 @@ components:
     Problem:
       type: object
       description: RFC 9457 problem details.
-      additionalProperties: false
+      additionalProperties: true
       required: [type, title, status, detail]
       properties:
         type: {type: string}
@@ -1222,7 +1223,7 @@ components:
         labels: {$ref: "#/components/schemas/Labels"}
     Group:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [group_id, outcome, reservations]
       properties:
         group_id: {type: string}
@@ -1240,7 +1241,7 @@ components:
     FeedState: {type: string, enum: [scheduled, active, ended, released]}
     Feed:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required:
         [feed_id, origin, source, destination, mbps, start, end, backup, labels, state, health, net_micros, changed_by,
          created_at, left_behind, reservations]
@@ -1269,7 +1270,7 @@ components:
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}, description: "Those that are not released."}
     FeedPage:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [feeds, next]
       properties:
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
@@ -1330,7 +1331,7 @@ components:
           items: {type: string}
     Revision:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [outcome, cost_micros]
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
@@ -1341,14 +1342,14 @@ components:
         refusal: {$ref: "#/components/schemas/Refusal"}
     Refund:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [credit_micros, credit_micros_by_domain]
       properties:
         credit_micros: {type: integer, format: int64}
         credit_micros_by_domain: {type: object, additionalProperties: {type: integer, format: int64}}
     Alternatives:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [max_mbps, earlier_start, later_start]
       properties:
         max_mbps: {type: integer, format: int64, description: "The most that fits in the requested interval."}
@@ -1356,7 +1357,7 @@ components:
         later_start: {type: [string, "null"], format: date-time, description: "The nearest later start at which all fits."}
     Reservation:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required:
         [reservation_id, request_id, outcome, source, destination, mbps, start, end, path, hops, total_micros, created_at]
       properties:
@@ -1413,7 +1414,7 @@ components:
         created_at: {$ref: "#/components/schemas/Time", description: "When the request arrived, or was negotiated again over 60 s later."}
     Quote:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [available, source, destination, mbps, start, end, path, hops, total_micros]
       properties:
         available: {type: boolean}
@@ -1436,7 +1437,7 @@ components:
           description: "The first 16 refusals that the origin routed around, if any."
     Hop:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [domain, decision]
       properties:
         domain: {type: string}
@@ -1447,7 +1448,7 @@ components:
         refund_tiers: {type: array, items: {$ref: "#/components/schemas/RefundTier"}, description: "In a quote."}
     Refusal:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reason, domain, detail]
       properties:
         reason:
@@ -1462,14 +1463,14 @@ components:
         detail: {type: string}
     ReservationPage:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reservations, next]
       properties:
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
         next: {type: [string, "null"], description: "The after parameter of the next page."}
     Status:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [node, domain, role, leader, ready, term]
       properties:
         node: {type: string}
@@ -1480,7 +1481,7 @@ components:
         term: {type: integer, format: int64}
     Directory:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [currency, domains, links, sites]
       properties:
         currency: {type: string}
@@ -1489,7 +1490,7 @@ components:
         sites: {type: array, items: {$ref: "#/components/schemas/DirectorySite"}}
     DirectoryDomain:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, nodes, ca_certificates]
       properties:
         id: {type: string}
@@ -1497,14 +1498,14 @@ components:
         ca_certificates: {type: array, items: {type: string}, description: "PEM."}
     DirectoryNode:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, url]
       properties:
         id: {type: string}
         url: {type: string}
     DirectoryLink:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, a, b, owner, one_way]
       properties:
         id: {type: string}
@@ -1514,14 +1515,14 @@ components:
         one_way: {type: boolean}
     DirectorySite:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, domain]
       properties:
         id: {type: string}
         domain: {type: string}
     LinkLoad:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, capacity_mbps, peak_committed_mbps, peak_total_mbps]
       properties:
         id: {type: string}
@@ -1530,7 +1531,7 @@ components:
         peak_total_mbps: {type: integer, format: int64, description: "Committed plus held."}
     CalendarStep:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [time, committed_mbps, total_mbps]
       properties:
         time: {$ref: "#/components/schemas/Time", description: "The step lasts until the next one."}
@@ -1538,7 +1539,7 @@ components:
         total_mbps: {type: integer, format: int64, description: "Committed plus held."}
     Hold:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reservation_id, links, mbps, start, end, age_ms]
       properties:
         reservation_id: {type: string}
@@ -1551,7 +1552,7 @@ components:
         age_ms: {type: integer, format: int64}
     Allocation:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reservation_id, links, mbps, start, end]
       properties:
         reservation_id: {type: string}
@@ -1563,7 +1564,7 @@ components:
         egress: {type: string, description: "The link or site through which the feed leaves this domain. Older records lack it."}
     Event:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, type, request_id, time]
       properties:
         seq: {type: integer, format: int64}
@@ -1576,14 +1577,14 @@ components:
         time: {$ref: "#/components/schemas/Time"}
     EventPage:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [events, next]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {type: integer, format: int64, description: "The after parameter of the next call."}
     AllocationEvent:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, type, time, reservation_id, links, mbps, start, end]
       properties:
         seq: {type: integer, format: int64}
@@ -1598,7 +1599,7 @@ components:
         egress: {type: string, description: "The link or site through which the feed leaves this domain. Older records lack it."}
     AllocationEventPage:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [events, next]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/AllocationEvent"}}
@@ -1606,7 +1607,7 @@ components:
     Disruption:
       type: object
       description: An outage has link and end, and a termination has reason.
-      additionalProperties: false
+      additionalProperties: true
       required: [type, domain, start]
       properties:
         type: {type: string, enum: [outage, termination]}
@@ -1625,7 +1626,7 @@ components:
         end: {$ref: "#/components/schemas/RequestTime"}
     Outage:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, link, start, end]
       properties:
         id: {type: string}
@@ -1635,7 +1636,7 @@ components:
         affected: {type: array, items: {$ref: "#/components/schemas/Allocation"}, description: "In no particular order. Absent in the list of outages."}
     OutageList:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [outages]
       properties:
         outages: {type: array, items: {$ref: "#/components/schemas/Outage"}}
@@ -1648,7 +1649,7 @@ components:
         reason: {type: string}
     Termination:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reservation_id, reason, actor, time, complete]
       properties:
         reservation_id: {type: string}
@@ -1665,7 +1666,7 @@ components:
         reason: {type: string}
     WriteOff:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [neighbour, hold_count, allocation_count]
       properties:
         neighbour: {type: string}
@@ -1673,7 +1674,7 @@ components:
         allocation_count: {type: integer, format: int64}
     Decision:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, reservation_id, attempt, decision, reason, time]
       properties:
         seq: {type: integer, format: int64}
@@ -1685,7 +1686,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
     Charge:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, reservation_id, amount_micros, payer, downstream_micros, downstream_domain, time, billing_time]
       properties:
         seq: {type: integer, format: int64}
@@ -1700,7 +1701,7 @@ components:
           description: "Assigns the billing period. Equal in every domain."
     Credit:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, reservation_id, amount_micros, payee, downstream_micros, downstream_domain, time, billing_time]
       properties:
         seq: {type: integer, format: int64}
@@ -1722,6 +1723,7 @@ components:
           description: Admit although a neighbour is not recovered. Its capacity may then be sold twice.
     Recovery:
       type: object
+      additionalProperties: true
       required: [state, recovered_count, incarnation, configuration_lost, blocked_links, neighbours, conflicts]
       properties:
         state: {type: string, enum: [serving, awaiting_neighbour, recovering, awaiting_resume]}
@@ -1750,12 +1752,14 @@ components:
           items: {$ref: "#/components/schemas/RecoveryConflict"}
     RecoveryNeighbour:
       type: object
+      additionalProperties: true
       required: [domain, state]
       properties:
         domain: {type: string}
         state: {type: string, enum: [unheard, scanning, awaiting_holds, awaiting_neighbour, applying, conflict, unverified, recovered]}
     RecoveryConflict:
       type: object
+      additionalProperties: true
       required: [reservation_id, neighbour, detail]
       properties:
         reservation_id: {type: string}
@@ -1772,13 +1776,13 @@ components:
         id: {type: string, description: "A repetition with the same ID joins the latest run. Default: a new ID."}
     PendingReconciliation:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id]
       properties:
         id: {type: string}
     Reconciliation:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required:
         [id, initiator, responder, created_at, currency, agreed, accounts, difference_count, differences,
          in_flight_count, in_flight, unexamined_bucket_count, findings, signed_content, signatures]
@@ -1805,7 +1809,7 @@ components:
         signatures: {type: array, items: {$ref: "#/components/schemas/StatementSignature"}}
     BorderFigures:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [kind, upstream, downstream]
       properties:
         reservation_id: {type: string, description: "Absent in an account's totals, as is type."}
@@ -1815,7 +1819,7 @@ components:
         downstream: {$ref: "#/components/schemas/PartyFigures"}
     PartyFigures:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [domain, count, micros]
       properties:
         domain: {type: string}
@@ -1823,7 +1827,7 @@ components:
         micros: {type: number, description: "A whole number, which can exceed 64 bits."}
     Finding:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       description: What the reporter's own records show about its neighbour's conduct.
       required: [type, reporter, neighbour, count, reservations]
       properties:
@@ -1837,7 +1841,7 @@ components:
           description: Up to 10 KiB for all of one reporter's findings.
     FindingReservation:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [reservation_id, delay_s]
       properties:
         reservation_id: {type: string}
@@ -1847,7 +1851,7 @@ components:
         disruption: {$ref: "#/components/schemas/Disruption"}
     StatementSignature:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [domain, certificate, signature]
       properties:
         domain: {type: string}
@@ -1855,7 +1859,7 @@ components:
         signature: {type: string, description: "Base64 of an ECDSA signature in DER over the SHA-256 of the content."}
     Change:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [seq, actor, time, change]
       properties:
         seq: {type: integer, format: int64}
@@ -1864,7 +1868,7 @@ components:
         change: {type: object, description: "A field such as set_capacity or set_terms, with the new value."}
     Neighbour:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [domain, connected]
       properties:
         domain: {type: string}
@@ -1877,7 +1881,7 @@ components:
         capacity_mbps: {type: integer, format: int64}
     Capacity:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, capacity_mbps]
       properties:
         id: {type: string}
@@ -1902,7 +1906,7 @@ components:
         capacity_mbps: {type: integer, format: int64}
     MaintenanceWindow:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, link, start, end, capacity_mbps]
       properties:
         id: {type: string}
@@ -1918,7 +1922,7 @@ components:
         customer: {type: string, description: "Omit it for an operator token."}
     Token:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, customer]
       properties:
         id: {type: string}
@@ -1926,7 +1930,7 @@ components:
         current: {type: boolean, description: "In the list of tokens: whether the call was made with this one."}
     BackupLine:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       description: The first line has the fields up to `term`, the last has `sha256`, and each other has `rows`.
       properties:
         format: {const: bwbroker-backup}
@@ -1938,7 +1942,7 @@ components:
         sha256: {type: string, description: "Covers the first line's values and all rows."}
     NewToken:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, customer, token]
       properties:
         id: {type: string}
@@ -1946,13 +1950,13 @@ components:
         token: {type: string}
     Removal:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id]
       properties:
         id: {type: string}
     Terms:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [pricing]
       properties:
         pricing: {$ref: "#/components/schemas/Pricing"}
@@ -1963,7 +1967,7 @@ components:
           description: "Empty refunds all unused time."
     Pricing:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [setup_fee_micros, micros_per_gbps_hour]
       properties:
         setup_fee_micros: {type: integer, format: int64}
@@ -1975,7 +1979,7 @@ components:
         time_zone: {type: string, description: "The IANA zone of the rates. Empty means UTC."}
     Rate:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [micros_per_gbps_hour]
       properties:
         neighbour: {type: string, description: "The paying upstream domain. Empty matches all."}
@@ -1984,7 +1988,7 @@ components:
         micros_per_gbps_hour: {type: integer, format: int64}
     Admission:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       properties:
         max_request_mbps: {type: integer, format: int64}
         max_duration_s: {type: integer, format: int64}
@@ -1995,21 +1999,21 @@ components:
         max_held_mbps_per_neighbour: {type: integer, format: int64}
     AdmissionRule:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [name, expression]
       properties:
         name: {type: string}
         expression: {type: string, description: "CEL. A request is refused unless it is true. All rules share a cost limit."}
     RefundTier:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [refund_percent]
       properties:
         min_notice_s: {type: integer, format: int64}
         refund_percent: {type: integer, format: int64}
     Descriptor:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [format_version, id, currency, nodes, ca_certificates]
       properties:
         format_version: {type: integer, format: int64}
@@ -2025,7 +2029,7 @@ components:
         sites: {type: array, items: {type: string}}
     DescriptorLink:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, a, b]
       properties:
         id: {type: string}
@@ -2042,7 +2046,7 @@ components:
         peer_port: {type: integer, format: int64}
     NodeAddress:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [id, host, api_port, peer_port]
       properties:
         id: {type: string}
@@ -2056,7 +2060,7 @@ components:
         target: {type: string, description: The ID of the node that is to lead.}
     CaCertificates:
       type: object
-      additionalProperties: false
+      additionalProperties: true
       required: [certificates]
       properties:
         certificates: {type: array, items: {type: string}, description: "PEM."}

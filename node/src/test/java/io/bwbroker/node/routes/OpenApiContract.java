@@ -19,7 +19,14 @@ import java.util.Map;
 /** Checks responses, and the request bodies that the server accepted, against openapi.yaml. */
 final class OpenApiContract {
     private static final JsonNode DOCUMENT = readDocument();
-    private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDialect(Dialects.getOpenApi31());
+    private static final String LOCATION = "classpath:closed-openapi.json";
+
+    /** The document admits the fields of later releases, but this release must declare every field that it sends. */
+    private static final String CLOSED_DOCUMENT =
+            DOCUMENT.toString().replace("\"additionalProperties\":true", "\"additionalProperties\":false");
+
+    private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDialect(
+            Dialects.getOpenApi31(), builder -> builder.schemas(Map.of(LOCATION, CLOSED_DOCUMENT)));
 
     private OpenApiContract() {}
 
@@ -72,7 +79,7 @@ final class OpenApiContract {
 
     private static void checkJson(JsonNode schema, String json) {
         SchemaLocation location =
-                SchemaLocation.of("classpath:openapi.yaml" + schema.get("$ref").asText());
+                SchemaLocation.of(LOCATION + schema.get("$ref").asText());
         assertThat(SCHEMAS.getSchema(location).validate(json, InputFormat.JSON))
                 .as(json)
                 .isEmpty();
