@@ -1,4 +1,4 @@
-"""Today's nodes open the data directories and the backups that the releases 92ab653 and afa51d9 wrote."""
+"""Today's nodes open the data directories and the backups that the releases 92ab653, afa51d9 and adc90eb wrote."""
 
 import json
 import re
@@ -183,3 +183,7 @@ class SecondReleaseUpgradeTest(UpgradeTest):
             self.assert_call(200, "DELETE", f"{prefix}-impaired")
             termination = {"reservation_id": f"north/jelvane/{prefix}-protection", "reason": "unpaid"}
             self.cluster.call_operator("middle", "POST", "terminations", termination)
+
+
+class ThirdReleaseUpgradeTest(SecondReleaseUpgradeTest):
+    release = "adc90eb"
