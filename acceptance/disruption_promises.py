@@ -34,7 +34,7 @@ def check_reports(record: Record) -> Iterator[str]:
 
 
 def check_outages(record: Record) -> Iterator[str]:
-    """Nothing is sold during an outage, and a reroute costs no more than what it replaces."""
+    """Nothing is sold during an outage."""
     put_sent_s = find_request_times(record)
     answered_s = {call.reservation_id: call.received_s for call in reversed(record.calls) if call.status == 201}
     for reservation in list_by_outcome(record, "confirmed"):
@@ -43,10 +43,23 @@ def check_outages(record: Record) -> Iterator[str]:
             if outage.accepted_s < put_sent_s[reservation_id] and outage.affects(reservation):
                 if answered_s.get(reservation_id, float("inf")) <= outage.withdrawal_sent_s:
                     yield f"{reservation_id} was sold during outage={outage}"
-        if is_reroute(reservation):
-            old = record.reservations[get_related_id(reservation, "replaces") or ""]
-            if reservation["total_micros"] > old["credit_micros"]:
-                yield f"{reservation_id} costs more than the credit_micros={old['credit_micros']} of the old one"
+
+
+def check_reroute_costs(record: Record) -> Iterator[str]:
+    """A chain of reroutes costs at most its booked total, and what it replaces before its start is credited in full.
+
+    That holds under the default refund terms, for feeds without reroute_percent and max_price_micros.
+    """
+    for reroute in filter(is_reroute, list_by_outcome(record, "confirmed")):
+        chain = [reroute]
+        while is_reroute(chain[0]):
+            chain.insert(0, record.reservations[get_related_id(chain[0], "replaces") or ""])
+        cost_micros = sum(item["total_micros"] for item in chain) - sum(item["credit_micros"] for item in chain[:-1])
+        if cost_micros > chain[0]["total_micros"]:
+            yield f"cost_micros={cost_micros} exceeds the booked total of chain={chain}"
+        old = chain[-2]
+        if old["released_at"] < old["start"] and old["credit_micros"] != old["total_micros"]:
+            yield f"{old['reservation_id']} is not credited in full in chain={chain}"
 
 
 def list_expected_types(reservation: Json) -> list[str]:
@@ -118,4 +131,4 @@ def check_allocation_events(domain_id: str, reservation: Json, events: list[Json
 
 
 def find_disruption_violations(record: Record, feeds: Feeds) -> list[str]:
-    return [*check_reports(record), *check_outages(record), *check_events(record, feeds)]
+    return [*check_reports(record), *check_outages(record), *check_reroute_costs(record), *check_events(record, feeds)]

@@ -139,6 +139,7 @@ final class ProcessFaults {
         run.faults.restartWithFlags(
                 run.cluster.listNodes(),
                 List.of("-Dbwbroker.test.signalLossPercent=2", "-Dbwbroker.test.signalDuplicatePercent=5"));
+        run.awaitServingDomains();
         RetryPolicy policy =
                 new RetryPolicy(true, true, 100, 300, 50, 500, 20, 5, ScenarioRun.RETRY_POLICY.deadlineMs());
         List<String> domains = selectBusiestDomainsAndOrigin(run, run.startLoad(policy, 1));

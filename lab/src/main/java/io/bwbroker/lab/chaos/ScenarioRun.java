@@ -1,9 +1,11 @@
 package io.bwbroker.lab.chaos;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Range;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.nodes.LocalCluster;
 import io.bwbroker.cli.support.nodes.Parallel;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OperatorClient.Hold;
 import io.bwbroker.lab.audit.Audit;
@@ -36,6 +38,7 @@ final class ScenarioRun implements AutoCloseable {
 
     private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POST_FAULT_LOAD_DURATION = Duration.ofSeconds(2);
+    private static final String SERVING = "serving";
     private static final int MIN_PROFILE_SIZE = 100;
     private static final int MAX_START_ERROR_S = 60;
 
@@ -212,6 +215,32 @@ final class ScenarioRun implements AutoCloseable {
         faults.awaitReady(cluster.listNodes());
     }
 
+    /** Waits until no domain waits for a neighbour or recovers. Its nodes are ready before that. */
+    void awaitServingDomains() throws InterruptedException {
+        for (String domain : listDomains()) {
+            Polling.waitUntil(
+                    "domain " + domain + " serves", () -> readState(domain).equals(SERVING));
+        }
+    }
+
+    /** Returns one text for each domain that does not serve. */
+    List<String> describeUnavailableDomains() {
+        return Parallel.mapAll(listDomains(), domain -> Map.entry(domain, readState(domain))).stream()
+                .filter(entry -> !entry.getValue().equals(SERVING))
+                .map(entry -> "domain " + entry.getKey() + " does not serve: " + entry.getValue())
+                .toList();
+    }
+
+    /** Returns {@link #SERVING}, the whole recovery report, or the error of the call. */
+    private String readState(String domain) {
+        try {
+            JsonNode report = getOperator(domain).call("GET", "/v1/domain/recovery", null);
+            return report.path("state").asText().equals(SERVING) ? SERVING : report.toString();
+        } catch (BrokerException failure) {
+            return String.valueOf(failure.getMessage());
+        }
+    }
+
     List<Hold> listHolds(Collection<String> domains) {
         return Parallel.mapAll(
                         List.copyOf(domains), domain -> getOperator(domain).listHolds())
@@ -247,6 +276,7 @@ final class ScenarioRun implements AutoCloseable {
     AuditReport auditHistory() throws InterruptedException {
         closeClients();
         faults.requireNoCrash();
+        awaitServingDomains();
         long startNanos = System.nanoTime();
         AuditReport report;
         do {

@@ -74,6 +74,9 @@ record ScenarioRunner(@Nullable Double ratePerS, long seed, Duration warmUpTime,
                     status = ending.getStatus();
                 }
                 run.getProblems().add(String.valueOf(failure.getMessage()));
+                if (status == Status.FAILED) {
+                    run.getProblems().addAll(run.describeUnavailableDomains());
+                }
             } finally {
                 run.faults.undoFaults();
                 Runtime.getRuntime().removeShutdownHook(cleanupHook);
