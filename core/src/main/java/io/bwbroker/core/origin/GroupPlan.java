@@ -161,6 +161,9 @@ final class GroupPlan {
             throw new InvalidInputException(
                     Reply.Kind.PARAMETER_MISMATCH, "revision_id", revisionId + " was used outside this group");
         }
+        if (recovered == null) {
+            Revisions.checkPreconditions(feed.feed(), revision);
+        }
         FeedPlanner.Plan plan = recovered == null
                 ? resolver.resolveRevision(feed, revision, Revisions.reviseIntent(feed.getIntent(), revision))
                 : planRemainder(feed, revision, recovered);

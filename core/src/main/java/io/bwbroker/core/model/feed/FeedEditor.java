@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
@@ -15,10 +16,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies confirmations, releases and revisions to a feed. It reads and writes no store. */
 public final class FeedEditor {
+    /** Starts the names of the labels in which {@code bwbroker book} stores a feed's schedule and row. */
+    public static final String RESERVED_LABEL_PREFIX = "book.";
+
     private final Feed.Builder feed;
     private final FeedIntent.Builder intent;
     private final Map<String, Reservation> reservationsById = new LinkedHashMap<>();
@@ -177,7 +182,7 @@ public final class FeedEditor {
             feed.setChangedBy(Revisions.getRevisionId(revision, groupId));
         }
         if (revision.hasLabels()) {
-            feed.clearLabels().putAllLabels(revision.getLabels().getValuesMap());
+            replaceLabels(revision.getLabels().getValuesMap());
         }
         if (revision.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(revision.getMaxPriceMicros());
@@ -267,12 +272,23 @@ public final class FeedEditor {
             intent.getPrimaryBuilder().setMbps(replacement.getMbps());
         }
         if (request.getLabelsCount() > 0) {
-            feed.clearLabels().putAllLabels(request.getLabelsMap());
+            replaceLabels(request.getLabelsMap());
         }
         if (request.hasMaxPriceMicros()) {
             feed.setMaxPriceMicros(request.getMaxPriceMicros());
         }
         fitInterval(replacement);
+    }
+
+    /** A client that knows nothing of schedules must not remove the feed from its own, so the reserved labels stay unless {@code labels} has one. */
+    private void replaceLabels(Map<String, String> labels) {
+        Map<String, String> kept =
+                selectReserved(labels).isEmpty() ? new TreeMap<>(selectReserved(feed.getLabelsMap())) : Map.of();
+        feed.clearLabels().putAllLabels(labels).putAllLabels(kept);
+    }
+
+    private static Map<String, String> selectReserved(Map<String, String> labels) {
+        return Maps.filterKeys(labels, name -> name.startsWith(RESERVED_LABEL_PREFIX));
     }
 
     /** Sets the interval to the gapless run of reservations that contains {@code member}. A feed that is on air keeps its start. */

@@ -3,12 +3,14 @@ package io.bwbroker.core.model.feed;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.ReservationRequest;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +63,13 @@ public final class Revisions {
 
     /** Returns whether {@code revision} sets labels or limits and nothing else, so that it buys and releases nothing. */
     public static boolean hasOnlyTerms(FeedRevision revision) {
-        FeedRevision fields =
-                revision.toBuilder().clearMaxTotalMicros().clearRevisionId().build();
+        FeedRevision fields = revision.toBuilder()
+                .clearMaxTotalMicros()
+                .clearRevisionId()
+                .clearExpectedChangedBy()
+                .clearExpectedStartS()
+                .clearExpectedEndS()
+                .build();
         return !fields.equals(FeedRevision.getDefaultInstance())
                 && List.of("max_price_micros", "reroute_percent").containsAll(fields.getClearedFieldsList())
                 && fields.toBuilder()
@@ -72,6 +79,32 @@ public final class Revisions {
                         .clearClearedFields()
                         .build()
                         .equals(FeedRevision.getDefaultInstance());
+    }
+
+    /** Throws unless {@code feed} has the values that {@code revision} expects. */
+    public static void checkPreconditions(Feed feed, FeedRevision revision) {
+        if (revision.hasExpectedChangedBy()) {
+            checkExpected("changed_by", revision.getExpectedChangedBy(), feed.getChangedBy());
+        }
+        if (revision.hasExpectedStartS()) {
+            checkExpected(
+                    "start",
+                    Instant.ofEpochSecond(revision.getExpectedStartS()),
+                    Instant.ofEpochSecond(feed.getIntent().getStartS()));
+        }
+        if (revision.hasExpectedEndS()) {
+            checkExpected(
+                    "end",
+                    Instant.ofEpochSecond(revision.getExpectedEndS()),
+                    Instant.ofEpochSecond(feed.getIntent().getEndS()));
+        }
+    }
+
+    private static void checkExpected(String field, Object expected, Object actual) {
+        if (!expected.equals(actual)) {
+            throw new InvalidInputException(
+                    "expected_" + field, "the feed has changed; its " + field + " is now " + actual);
+        }
     }
 
     public static FeedIntent reviseIntent(FeedIntent old, FeedRevision revision) {
