@@ -19,7 +19,7 @@ import java.util.Map;
 /** Checks responses, and the request bodies that the server accepted, against openapi.yaml. */
 final class OpenApiContract {
     private static final JsonNode DOCUMENT = readDocument();
-    private static final String LOCATION = "classpath:closed-openapi.json";
+    private static final String LOCATION = "urn:bwbroker:openapi";
 
     /** The document admits the fields of later releases, but this release must declare every field that it sends. */
     private static final String CLOSED_DOCUMENT =
