@@ -35,8 +35,10 @@ final class ProcessorLoad {
             sample = readSample();
             sampleTimeNanos += elapsedNanos;
             if (previous.totalTicks > 0 && sample.totalTicks > previous.totalTicks) {
-                double latestPercent =
-                        100.0 * (sample.otherTicks - previous.otherTicks) / (sample.totalTicks - previous.totalTicks);
+                double latestPercent = Math.clamp(
+                        100.0 * (sample.otherTicks - previous.otherTicks) / (sample.totalTicks - previous.totalTicks),
+                        0,
+                        100);
                 percent = (percent * PERIOD_NANOS + latestPercent * elapsedNanos) / (PERIOD_NANOS + elapsedNanos);
             }
         }
@@ -52,8 +54,8 @@ final class ProcessorLoad {
             long idleTicks = sumFields(machine, 4, 2);
             long ownTicks = sumFields(process.substring(process.lastIndexOf(')')), 12, 2);
             return new Sample(totalTicks, totalTicks - idleTicks - ownTicks);
-        } catch (IOException unavailable) {
-            // The system has no such files, or the process has no free file descriptor.
+        } catch (IOException | RuntimeException unavailable) {
+            // The files are missing, empty or malformed, or the process has no free file descriptor.
             return sample;
         }
     }
@@ -69,7 +71,7 @@ final class ProcessorLoad {
                 .splitToStream(line)
                 .skip(firstIndex)
                 .limit(count)
-                .mapToLong(Long::parseLong)
+                .mapToLong(Long::parseUnsignedLong)
                 .sum();
     }
 }

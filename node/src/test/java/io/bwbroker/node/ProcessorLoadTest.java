@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessorLoadTest {
     private final Path directory;
@@ -52,6 +54,17 @@ class ProcessorLoadTest {
     @Test
     void missingFilesMeanNoLoad() {
         for (timeMs = 1000; timeMs < 2000; timeMs += 250) {
+            assertThat(load.measurePercent()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "cpu  x", "cpu  1 0 1 1 18446744073709551615 0 0 0 0 0"})
+    void unusualFilesMeanNoLoad(String content) throws IOException {
+        measureAt(1000, 0, 0, 0);
+        for (String name : new String[] {"stat", "self/stat"}) {
+            Files.writeString(directory.resolve(name), content);
+            timeMs += 1000;
             assertThat(load.measurePercent()).isZero();
         }
     }

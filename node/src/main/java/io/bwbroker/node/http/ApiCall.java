@@ -62,6 +62,16 @@ public final class ApiCall {
         return credential;
     }
 
+    /** Returns whether the token was revoked after the call was authorized. The revocation may not be durable yet. */
+    public boolean isTokenRevoked() {
+        return dispatcher.findLocalCredential(exchange) == null;
+    }
+
+    /** Dispatches a call that had no effect again, so it gets 401 if the revocation of its token is durable. */
+    public void reauthorize() {
+        dispatcher.dispatchCall(this, null);
+    }
+
     public byte[] getBody() {
         return exchange.getBody();
     }

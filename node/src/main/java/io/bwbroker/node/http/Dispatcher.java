@@ -187,11 +187,12 @@ public final class Dispatcher implements ConnectionSet.Handler {
         return new ApiCall(this, threads, exchange, match, share);
     }
 
-    private @Nullable Credential findLocalCredential(Exchange exchange) {
+    @Nullable
+    Credential findLocalCredential(Exchange exchange) {
         return authenticator.findCredential(exchange, broker.getLocalView().getConfig());
     }
 
-    private void dispatchCall(ApiCall call, @Nullable Credential credential) {
+    void dispatchCall(ApiCall call, @Nullable Credential credential) {
         if (leaderLocator.isLeading()) {
             if (credential == null) {
                 unknownTokenCalls.add(call);

@@ -108,6 +108,11 @@ public final class ConfigRoutes {
     }
 
     private void commitEdit(ApiCall call, Edit edit, CompletableFuture<Boolean> answered) {
+        if (call.isTokenRevoked()) {
+            answered.complete(true);
+            call.reauthorize();
+            return;
+        }
         ConfigChange change = DescriptorSerials.assignSerial(
                 edit.change().build(), broker.getLocalView().getTimeMs());
         call.<DomainConfig>callBroker(

@@ -127,7 +127,12 @@ final class EventPolls {
         turnScheduled = false;
         while (unsentBytes < MAX_UNSENT_BYTES && !answers.isEmpty()) {
             Answer answer = answers.remove();
-            if (finishPoll(answer.poll)) {
+            if (!finishPoll(answer.poll)) {
+                continue;
+            }
+            if (answer.poll.call.isTokenRevoked()) {
+                answer.poll.call.reauthorize();
+            } else {
                 Response response = answer.response.get();
                 answer.poll.responseBytes = response.body().length;
                 unsentBytes += response.body().length;

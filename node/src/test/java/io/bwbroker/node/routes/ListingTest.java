@@ -132,6 +132,28 @@ class ListingTest extends ThreadingFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
+    void abortsWhenTokenIsRevoked(int nodeIndex) throws Exception {
+        startWithCharges(LARGE_ROW_COUNT);
+        ApiClient operator = domain.createClient(nodeIndex, HTTP_2, OPERATOR_TOKEN);
+        String token = operator.send("POST", "/v1/domain/tokens", "{\"id\": \"old\"}")
+                .expectJson(201)
+                .get("token")
+                .asText();
+        ApiClient reader = domain.createClient(nodeIndex, HTTP_2, token);
+
+        try (InputStream body = reader.http()
+                .send(
+                        reader.createRequest("GET", "/v1/domain/charges", "").build(),
+                        HttpResponse.BodyHandlers.ofInputStream())
+                .body()) {
+            operator.send("DELETE", "/v1/domain/tokens/old", "").expectJson(200);
+
+            assertThatThrownBy(body::readAllBytes).isInstanceOf(IOException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
     void pausesForSlowReaderAndServesOtherCalls(int nodeIndex) throws Exception {
         maxListingCount = 2;
         startWithCharges(LARGE_ROW_COUNT);

@@ -1,5 +1,7 @@
 package io.bwbroker.node.routes;
 
+import static io.bwbroker.node.routes.TestDomain.BODY;
+import static io.bwbroker.node.routes.TestDomain.CUSTOMER_TOKEN;
 import static io.bwbroker.node.routes.TestDomain.OPERATOR_TOKEN;
 import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +19,7 @@ class TokenValidityTest extends ThreadingFixture {
     void forwardsLargeBodyWithTokenThatFollowerLacks(HttpClient.Version version) throws Exception {
         startDomain(3);
         domain.electLeader(2, 0);
-        String token = createToken(2);
+        String token = createToken(2, "{\"customer\": \"new\"}");
         domain.setStatus(0, Role.FOLLOWER, 2);
         String body = "{\"reservations\": [" + addFields("\"request_id\": \"r\"") + "]}" + " ".repeat(100_000);
 
@@ -32,7 +34,7 @@ class TokenValidityTest extends ThreadingFixture {
             assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/directory", OPERATOR_TOKEN, "")))
                     .isEqualTo(200);
             domain.electLeader(2, 0);
-            String token = createToken(2);
+            String token = createToken(2, "{\"customer\": \"new\"}");
             for (int index = 0; index < callCount; index++) {
                 socket.writeRequest("GET", "/v1/directory", token, "");
             }
@@ -46,9 +48,42 @@ class TokenValidityTest extends ThreadingFixture {
         }
     }
 
-    private String createToken(int nodeIndex) {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void openPollDeliversNoEventAfterRevocation(int nodeIndex) throws Exception {
+        startDomain(2);
+        ApiClient operator = domain.createClient(nodeIndex, HTTP_2, OPERATOR_TOKEN);
+        String token = createToken(0, "{\"id\": \"old\", \"customer\": \"jelvane\"}");
+        try (Http2Socket socket = new Http2Socket(domain, nodeIndex)) {
+            int streamId = socket.writeRequest("GET", "/v1/events?wait_s=60", token, "");
+            assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/events", token, "")))
+                    .isEqualTo(200);
+
+            operator.send("DELETE", "/v1/domain/tokens/old", "").expectJson(200);
+            operator.withToken(CUSTOMER_TOKEN).reserve("r", BODY).expectJson(201);
+
+            assertThat(socket.readStatus(streamId)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void queuedChangeHasNoEffectAfterRevocation() throws Exception {
+        startDomain(1);
+        String token = createToken(0, "{\"id\": \"old\"}");
+        try (Http2Socket socket = new Http2Socket(domain, 0)) {
+            socket.writeRequest("DELETE", "/v1/domain/tokens/old", OPERATOR_TOKEN, "");
+            int streamId = socket.writeRequest("POST", "/v1/domain/tokens", token, "{\"id\": \"late\"}");
+
+            assertThat(socket.readStatus(streamId)).isEqualTo(401);
+        }
+        ApiClient operator = domain.createClient(0, HTTP_2, OPERATOR_TOKEN);
+        assertThat(listValues(operator.get("/v1/domain/tokens").expectLines(), "id"))
+                .doesNotContain("old", "late");
+    }
+
+    private String createToken(int nodeIndex, String body) {
         return domain.createClient(nodeIndex, HTTP_2, OPERATOR_TOKEN)
-                .send("POST", "/v1/domain/tokens", "{\"customer\": \"new\"}")
+                .send("POST", "/v1/domain/tokens", body)
                 .expectJson(201)
                 .get("token")
                 .asText();

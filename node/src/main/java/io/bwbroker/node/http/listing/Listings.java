@@ -137,6 +137,10 @@ public final class Listings {
         }
 
         private void sendChunk(Chunk chunk) {
+            if (call.isTokenRevoked()) {
+                call.respond(Response.createProblem(503, "the token is being revoked"));
+                return;
+            }
             if (chunk.last() && !streaming) {
                 call.respond(new Response(200, contentType, chunk.data()));
                 return;

@@ -27,6 +27,7 @@ public abstract class ClientExchange implements Exchange {
     private int bodyLength;
     private int maxBodyBytes = ApiLimits.MAX_BODY_BYTES;
     private long bufferedBytes;
+    private @Nullable Runnable responseChargeReleaser;
     private long writeStartMs = NOT_WAITING;
     private boolean received;
     private boolean responding;
@@ -109,9 +110,26 @@ public abstract class ClientExchange implements Exchange {
         if (responding) {
             abort();
         } else if (!closed) {
-            beginResponse(response.status(), response.contentType(), response.body().length, response.allowedMethods());
-            endStream(response.body());
+            Response admitted = admitResponse(response);
+            beginResponse(admitted.status(), admitted.contentType(), admitted.body().length, admitted.allowedMethods());
+            endStream(admitted.body());
         }
+    }
+
+    /** Returns a problem in place of {@code response} if the token has used up its share of the buffers. */
+    private Response admitResponse(Response response) {
+        ConnectionSet connectionSet = connection.getConnectionSet();
+        int byteCount = response.body().length;
+        if (authorization == null || !connectionSet.isResponseCharged(byteCount)) {
+            return response;
+        }
+        responseChargeReleaser = connectionSet.tryChargeResponse(authorization, byteCount);
+        if (responseChargeReleaser != null) {
+            return response;
+        }
+        // A 429 says that the call had no effect.
+        return Response.createProblem(
+                method.equals("GET") ? 429 : 503, "the clients of this token have not read their earlier answers");
     }
 
     @Override
@@ -247,6 +265,9 @@ public abstract class ClientExchange implements Exchange {
         }
         addBufferedBytes(-bufferedBytes);
         closed = true;
+        if (responseChargeReleaser != null) {
+            responseChargeReleaser.run();
+        }
         if (closeListener != null) {
             closeListener.run();
         }

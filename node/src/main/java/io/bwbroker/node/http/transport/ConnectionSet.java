@@ -1,5 +1,7 @@
 package io.bwbroker.node.http.transport;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
@@ -33,6 +35,12 @@ public final class ConnectionSet {
 
         void reportFatalError(Throwable error);
     }
+
+    /** A response up to this size is hardly larger than the problem that would replace it. */
+    private static final int MAX_UNCHARGED_RESPONSE_BYTES = 1 << 10;
+
+    /** Concurrent, because an exchange may close after its connection has moved to another loop. */
+    private final Multiset<AsciiString> unsentBytesByAuthorization = ConcurrentHashMultiset.create();
 
     private final RetryDelay retryDelay = new RetryDelay(readClockMs());
     private final EventLoop eventLoop;
@@ -116,6 +124,25 @@ public final class ConnectionSet {
             evictionScheduled = true;
             eventLoop.execute(this::evictLargestConnections);
         }
+    }
+
+    /** Responses count toward their token's share only while the buffers are filling. */
+    boolean isResponseCharged(int byteCount) {
+        return byteCount > MAX_UNCHARGED_RESPONSE_BYTES && bufferedBytes > maxBufferedBytes / 8;
+    }
+
+    /**
+     * Returns the action that ends the charge, or null if the token would have more unsent bytes than remain free. A
+     * follower's connection carries the calls of all tokens, so one token must not get it evicted.
+     */
+    @Nullable
+    Runnable tryChargeResponse(AsciiString authorization, int byteCount) {
+        int unsentBytes = unsentBytesByAuthorization.count(authorization);
+        if (unsentBytes + byteCount > maxBufferedBytes - bufferedBytes) {
+            return null;
+        }
+        unsentBytesByAuthorization.add(authorization, byteCount);
+        return () -> unsentBytesByAuthorization.remove(authorization, byteCount);
     }
 
     private void evictLargestConnections() {
