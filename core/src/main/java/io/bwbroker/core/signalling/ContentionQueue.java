@@ -3,6 +3,7 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.state.LinkTable;
+import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import java.util.Collection;
@@ -29,6 +30,7 @@ final class ContentionQueue {
     record Waiter(LocalAttempt local, long enqueuedMs) {}
 
     private final Map<ByteString, Waiter> waiters = new LinkedHashMap<>();
+    private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
 
     boolean isEmpty() {
         return waiters.isEmpty();
@@ -38,13 +40,22 @@ final class ContentionQueue {
         return waiters.containsKey(local.key());
     }
 
-    /** Returns false if the queue is full. */
+    /** Returns false if the queue is full. It must not contain {@code local}. */
     boolean add(LocalAttempt local, long nowMs) {
-        return waiters.size() < MAX_SIZE && waiters.put(local.key(), new Waiter(local, nowMs)) == null;
+        long byteCount = NeighbourBudget.estimateBytes(local.context());
+        if (waiters.size() >= MAX_SIZE || !budget.hasCapacity(local.getUpstreamDomain(), byteCount)) {
+            return false;
+        }
+        budget.addBytes(local.getUpstreamDomain(), byteCount);
+        waiters.put(local.key(), new Waiter(local, nowMs));
+        return true;
     }
 
     void remove(LocalAttempt local) {
-        waiters.remove(local.key());
+        Waiter waiter = waiters.remove(local.key());
+        if (waiter != null) {
+            budget.addBytes(local.getUpstreamDomain(), -NeighbourBudget.estimateBytes(waiter.local.context()));
+        }
     }
 
     List<Waiter> listOldestFirst() {

@@ -11,12 +11,14 @@ import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.OverlapTable;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -193,18 +195,31 @@ final class HoldHandler {
         } else if (admissible.contended()) {
             // A victim may have shared its load with another allocation, so the free capacity is checked again.
             return revokeYoungerHolds(local, admissible.allocation()) && tryToDecide(local);
+        } else if (endEarlierOverlaps(admissible)) {
+            return tryToDecide(local);
         } else {
             placeHold(local, admissible);
         }
         return true;
     }
 
-    private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
-        if (local.hasContext()) {
-            // Only a confirmed reservation is replaced. Its own overlaps must end first, or freeing it would count
-            // their load twice.
-            verdict.overlaps().forEach(overlap -> releases.freeReplacedAllocations(overlap.getAttempt()));
+    /**
+     * Only a confirmed reservation is replaced. Its own overlaps must end first, or freeing it would count their load
+     * twice. Returns whether any has ended, in which case {@code verdict} may share load that no longer exists.
+     */
+    private boolean endEarlierOverlaps(Verdict.Admissible verdict) {
+        OverlapTable overlaps = admitter.state().getOverlaps();
+        boolean changed = false;
+        for (Overlap overlap : verdict.overlaps()) {
+            List<Overlap> earlier = overlaps.listByHold(overlap.getAllocationSeq());
+            releases.freeReplacedAllocations(overlap.getAttempt());
+            changed |= !earlier.equals(overlaps.listByHold(overlap.getAllocationSeq()));
         }
+        return changed;
+    }
+
+    private void placeHold(LocalAttempt local, Verdict.Admissible verdict) {
+
         Hold extension = local.hasContext() ? createExtension(local, verdict) : Hold.getDefaultInstance();
         LoggedHold hold = decisions.encodeHold(local, verdict.load(), verdict.ownOffer(), extension);
         PendingEntry entry = log.append(hold);

@@ -2,12 +2,14 @@ package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.AdmissionControl;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.HoldTable;
+import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
-import java.util.LongSummaryStatistics;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,18 @@ import org.jspecify.annotations.Nullable;
 record HoldQuota(DomainState state, ParticipationTable participations, LocalAttempt local) {
     boolean isWithinQuota() {
         HoldTable.Usage usage = state.getHolds().getUsage(local.getUpstreamDomain());
-        return local.isOrigin() || fitsBeside(usage.getHoldCount(), usage.getHeldMbps());
+        return local.isOrigin()
+                || (fitsBeside(usage.getHoldCount(), usage.getHeldMbps())
+                        && state.getHolds()
+                                .getBudget()
+                                .hasCapacity(
+                                        local.getUpstreamDomain(), NeighbourBudget.estimateBytes(local.context())));
     }
 
     /** Returns the refusal if the siblings of a group's member alone exhaust the quota, or null. */
     @Nullable
     Refusal findGroupRefusal() {
-        return isWithinQuota() || fitsBesideSiblingsAnd(_ -> false)
+        return isWithinQuota() || fitsBeside(listSiblingsAnd(_ -> false))
                 ? null
                 : AdmissionControl.refuseByRule(
                                 local, "hold_quota", "of " + local.getUpstreamDomain() + " is smaller than this group")
@@ -33,23 +40,34 @@ record HoldQuota(DomainState state, ParticipationTable participations, LocalAtte
     Signal createOverloadedSignal() {
         return SignalSender.createSignal(Signal.Type.OVERLOADED, local)
                 .setTransient(participations.streamStalled().noneMatch(this::usesQuota))
-                .setMayWait(local.context().hasSiblings()
-                        && fitsBesideSiblingsAnd(
-                                other -> ContentionQueue.ARRIVAL_ORDER.compare(other, local.attempt()) < 0))
+                .setMayWait(local.context().hasSiblings() && fitsBesideOlderHolds())
                 .build();
     }
 
-    private boolean fitsBesideSiblingsAnd(Predicate<Attempt> filter) {
+    private boolean fitsBesideOlderHolds() {
+        List<LoggedHold> holds =
+                listSiblingsAnd(other -> ContentionQueue.ARRIVAL_ORDER.compare(other, local.attempt()) < 0);
+        return fitsBeside(holds)
+                && holds.stream().mapToLong(NeighbourBudget::estimateBytes).sum()
+                                + NeighbourBudget.estimateBytes(local.context())
+                        <= state.getHolds().getBudget().getLimitBytes(local.getUpstreamDomain());
+    }
+
+    private List<LoggedHold> listSiblingsAnd(Predicate<Attempt> filter) {
         Set<Long> siblings = Set.copyOf(local.context().getSiblings().getSequencesList());
         String origin = local.attempt().getDomains(0);
-        LongSummaryStatistics heldMbps = participations.listAll().stream()
-                .filter(this::usesQuota)
-                .map(participation -> participation.local.attempt())
-                .filter(other -> filter.test(other)
-                        || (other.getDomains(0).equals(origin) && siblings.contains(other.getSequence())))
-                .mapToLong(Attempt::getMbps)
-                .summaryStatistics();
-        return fitsBeside((int) heldMbps.getCount(), heldMbps.getSum());
+        Predicate<Attempt> selected =
+                filter.or(other -> other.getDomains(0).equals(origin) && siblings.contains(other.getSequence()));
+        return participations.listAll().stream()
+                .filter(participation -> usesQuota(participation) && selected.test(participation.local.attempt()))
+                .map(participation -> participation.hold)
+                .toList();
+    }
+
+    private boolean fitsBeside(List<LoggedHold> holds) {
+        return fitsBeside(
+                holds.size(),
+                holds.stream().mapToLong(hold -> hold.getLoad().mbps()).sum());
     }
 
     private boolean usesQuota(Participation participation) {

@@ -13,6 +13,7 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
@@ -46,6 +47,7 @@ public final class Participant implements NeighbourListener {
     private final ProbeHandler probes;
     private final VoteCollector votes;
     private final StallMonitor stalls;
+    private final NeighbourBudget prefetchBudget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
     private int pendingPrefetchCount;
@@ -236,10 +238,20 @@ public final class Participant implements NeighbourListener {
                 || !needsAttemptRecord(signal.type())
                 || reader.isAttemptRecordResident(local)) {
             filterAndDispatch(local, signal, participation);
-        } else if (pendingPrefetchCount < MAX_PENDING_PREFETCHES) {
+        } else {
+            prefetchAndDispatch(neighbourId, local, signal);
+        }
+    }
+
+    /** Drops {@code signal} if too many wait for the store. Its sender repeats it. */
+    private void prefetchAndDispatch(String neighbourId, LocalAttempt local, AttemptSignal signal) {
+        long byteCount = signal.getMaxBytes() + NeighbourBudget.estimateBytes(signal.extension());
+        if (pendingPrefetchCount < MAX_PENDING_PREFETCHES && prefetchBudget.hasCapacity(neighbourId, byteCount)) {
             pendingPrefetchCount++;
+            prefetchBudget.addBytes(neighbourId, byteCount);
             reader.prefetch(local.getAttemptRecordKey(), () -> {
                 pendingPrefetchCount--;
+                prefetchBudget.addBytes(neighbourId, -byteCount);
                 filterAndDispatch(local, signal, participations.find(local.getAttemptKey()));
             });
         }

@@ -2,11 +2,13 @@ package io.bwbroker.core.signalling;
 
 import static io.bwbroker.core.signalling.SignalSender.createSignal;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.admission.Verdict;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.proto.Decision;
 import io.bwbroker.proto.DecisionRecord;
@@ -34,6 +36,8 @@ final class ProbeHandler {
     /** The probes that were forwarded, oldest first, so that an answer cannot be made up downstream. */
     private final LinkedHashMap<ByteString, Probe> forwardedProbes = new LinkedHashMap<>();
 
+    private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
+
     ProbeHandler(
             LeaderLog log,
             DecisionFactory decisions,
@@ -52,16 +56,13 @@ final class ProbeHandler {
         if (local.isLast()) {
             answerClear(local, type, Signal.getDefaultInstance());
         } else if (checkOwnAttemptRecord(local, type) != null && !sender.reportIfUnreachable(local)) {
-            forwardedProbes.put(local.key(), new Probe(type, local));
-            if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
-                forwardedProbes.pollFirstEntry();
-            }
+            addProbe(new Probe(type, local));
             sender.sendDownstream(local, createSignal(type, local));
         }
     }
 
     void onClear(LocalAttempt local, Signal downstreamAnswer) {
-        Probe probe = forwardedProbes.remove(local.key());
+        Probe probe = removeProbe(local);
         if (probe != null) {
             answerClear(probe.local, probe.type, downstreamAnswer);
         }
@@ -70,7 +71,7 @@ final class ProbeHandler {
     /** Records that this domain admitted the probe, since the customer will see that, and then relays the refusal. */
     void onProbeRefused(LocalAttempt local, Refusal refusal) {
         if (isForwarded(local, Signal.Type.PROBE)) {
-            forwardedProbes.remove(local.key());
+            removeProbe(local);
             Decision.Builder decision = decisions
                     .createDecision(local.getReservationId(), local.getAttemptId(), null)
                     .setReason("probe");
@@ -87,8 +88,37 @@ final class ProbeHandler {
     /** Forgets a probe whose answer, one that needs no record, is passing. */
     void forgetProbe(LocalAttempt local, Signal.Type answerType) {
         if (answerType != Signal.Type.BLOCKED || isForwarded(local, Signal.Type.QUOTE)) {
-            forwardedProbes.remove(local.key());
+            removeProbe(local);
         }
+    }
+
+    /** A neighbour that exceeds its budget loses its earlier probes, which their origins repeat. */
+    private void addProbe(Probe probe) {
+        String neighbourId = probe.local.getUpstreamDomain();
+        long byteCount = NeighbourBudget.estimateBytes(probe.local.context());
+        removeProbe(probe.local);
+        if (!budget.hasCapacity(neighbourId, byteCount)) {
+            forwardedProbes.values().stream()
+                    .map(Probe::local)
+                    .filter(other ->
+                            other.hasContext() && other.getUpstreamDomain().equals(neighbourId))
+                    .toList()
+                    .forEach(this::removeProbe);
+        }
+        budget.addBytes(neighbourId, byteCount);
+        forwardedProbes.put(probe.local.key(), probe);
+        if (forwardedProbes.size() > MAX_REMEMBERED_PROBES) {
+            removeProbe(forwardedProbes.firstEntry().getValue().local);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private @Nullable Probe removeProbe(LocalAttempt local) {
+        Probe probe = forwardedProbes.remove(local.key());
+        if (probe != null) {
+            budget.addBytes(local.getUpstreamDomain(), -NeighbourBudget.estimateBytes(probe.local.context()));
+        }
+        return probe;
     }
 
     private boolean isForwarded(LocalAttempt local, Signal.Type type) {

@@ -3,6 +3,7 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class RelayedSignals {
     }
 
     private final Map<ByteString, RelayedSignal> entriesByAttempt = new HashMap<>();
+    private final NeighbourBudget budget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
     private final Outbox outbox;
     private final BrokerEnvironment environment;
 
@@ -49,6 +51,12 @@ final class RelayedSignals {
 
     void sendSignal(LocalAttempt local, Signal signal) {
         markAnswered(local);
+        long byteCount = NeighbourBudget.estimateBytes(signal);
+        if (!budget.hasCapacity(local.getUpstreamDomain(), byteCount)) {
+            environment.sendSignal(local.getDownstreamDomain(), signal);
+            return;
+        }
+        budget.addBytes(local.getUpstreamDomain(), byteCount);
         RelayedSignal entry = new RelayedSignal(local, signal);
         entriesByAttempt.put(local.key(), entry);
         outbox.add(entry);
@@ -57,6 +65,7 @@ final class RelayedSignals {
     void markAnswered(LocalAttempt local) {
         RelayedSignal entry = entriesByAttempt.isEmpty() ? null : entriesByAttempt.remove(local.key());
         if (entry != null) {
+            budget.addBytes(local.getUpstreamDomain(), -NeighbourBudget.estimateBytes(entry.signal));
             entry.cancel();
         }
     }

@@ -30,6 +30,11 @@ public final class HoldTable {
 
     private static final Usage NO_USAGE = new Usage();
 
+    /** A quarter of the default heap. One neighbour's half has capacity for the largest group. */
+    private static final long MAX_BYTES = 128 << 20;
+
+    private final NeighbourBudget budget = new NeighbourBudget(MAX_BYTES);
+
     private final Long2ObjectHashMap<LoggedHold> holdsBySeq =
             new Long2ObjectHashMap<>(0, Hashing.DEFAULT_LOAD_FACTOR, /* shouldAvoidAllocation= */ false);
     private final Map<String, Usage> usageByNeighbour = new HashMap<>();
@@ -46,6 +51,10 @@ public final class HoldTable {
         return holdsBySeq.values().stream()
                 .sorted(Comparator.comparingLong(LoggedHold::getSeq))
                 .toList();
+    }
+
+    public NeighbourBudget getBudget() {
+        return budget;
     }
 
     public Usage getUsage(String upstreamDomain) {
@@ -83,6 +92,7 @@ public final class HoldTable {
         }
         holdingNeighbourCount += Integer.signum(usage.holdCount + sign) - Integer.signum(usage.holdCount);
         usage.holdCount += sign;
+        budget.addBytes(hold.getUpstreamDomain(), sign * NeighbourBudget.estimateBytes(hold));
         usage.heldMbps += sign * hold.getLoad().mbps();
     }
 }
