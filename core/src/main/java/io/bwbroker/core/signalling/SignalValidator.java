@@ -51,6 +51,8 @@ public final class SignalValidator {
                     + ReceiptSealer.MAX_LIST_BYTES;
         }
         if (!areValidDisruptions(signal.getDisruptionsList())
+                || signal.getFurtherDisruptionsCount() > Disruptions.MAX_OUTAGE_COUNT
+                || !signal.getFurtherDisruptionsList().stream().allMatch(SignalValidator::isValidDisruption)
                 || !areValidDisruptions(signal.getContext().getDisruptionsList())) {
             return "disruptions is out of range";
         }
@@ -71,7 +73,11 @@ public final class SignalValidator {
             case REFUSED, PROBE_REFUSED, BLOCKED, UNREACHABLE -> findRefusalProblem(local, signal);
             case QUEUED, BUSY -> signal.hasRefusal() ? findRefusalProblem(local, signal) : null;
             case ABORTED -> signal.getDisruptionsCount() == 1 ? null : "it needs one disruption";
-            case RELEASE -> isValidTime(signal.getReleasedAtS()) ? null : "released_at_s is out of range";
+            case RELEASE ->
+                isValidTime(signal.getReleasedAtS())
+                                && signal.getReplacementAttempt().size() <= MAX_CONTEXT_BYTES
+                        ? null
+                        : "released_at_s or replacement_attempt is out of range";
             case RELEASED ->
                 (signal.getReleaseTimesSCount() == 0 || signal.getReleaseTimesSCount() == downstreamCount)
                                 && signal.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)

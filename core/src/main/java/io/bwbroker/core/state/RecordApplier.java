@@ -69,6 +69,7 @@ record RecordApplier(
             case FREED_ATTEMPT_RECORD -> applyFreedAttemptRecord(record.getFreedAttemptRecord(), transaction);
             case CREDIT -> applyCredit(record.getCredit(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
+            case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
@@ -220,10 +221,24 @@ record RecordApplier(
         transaction.put(Table.ATTEMPT_RECORD.createKey(attemptRecord.getHold().getAttempt()), attemptRecord);
     }
 
+    private void applyUpdatedAttemptRecord(AttemptRecord attemptRecord, Transaction transaction) {
+        Hold hold = attemptRecord.getHold();
+        if (attemptRecord.hasReleasedAtS()) {
+            transaction.delete(
+                    Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()));
+            recentAttemptRecords.addCredit(attemptRecord, transaction);
+        }
+        transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), attemptRecord);
+    }
+
     private void applyCredit(ReleaseRecord release, Transaction transaction) {
         Hold hold = release.getAttemptRecord().getHold();
         ledger.appendCredit(release, transaction);
         transaction.delete(Table.PENDING_CREDIT.createKey(hold.getDecision().getSeq()));
+        if (release.getAttemptRecord().getReleasePresumed()) {
+            transaction.insert(
+                    Table.PRESUMED_RELEASE.createKey(hold.getDecision().getSeq()), hold);
+        }
         transaction.put(Table.ATTEMPT_RECORD.createKey(hold.getAttempt()), release.getAttemptRecord());
     }
 

@@ -12,8 +12,11 @@ import java.util.List;
 
 /** What follows from the outages and the termination of one reservation. */
 public final class Disruptions {
-    /** Of one reservation, with its termination. */
+    /** In {@code Signal.disruptions} and {@code AttemptContext.disruptions}. */
     public static final int MAX_COUNT = 16;
+
+    /** Of one reservation. Its terminations can add {@link #MAX_COUNT} elements. */
+    public static final int MAX_OUTAGE_COUNT = 64;
 
     private Disruptions() {}
 

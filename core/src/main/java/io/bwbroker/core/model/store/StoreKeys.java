@@ -29,6 +29,8 @@ public final class StoreKeys {
         CHARGE_SUMMARY('H'),
         /** The hold seq of each freed allocation, as the key and as an {@code Int64Value}. */
         FREED_ALLOCATION('I'),
+        /** {@code Hold} by seq, from a presumed release until the written-off neighbour has answered it. */
+        PRESUMED_RELEASE('L'),
         /** {@code Allocation} by end time and hold seq, until it is released. */
         ALLOCATION('a'),
         /** {@code LedgerEntry} by seq. */
