@@ -221,11 +221,12 @@ final class GroupPlan {
         String requestId = member.getFeedId()
                 + (backup ? ":backup" : "")
                 + (backup && !feed.getIntent().containsBackups(member.getLegId()) ? "" : ":" + revisionId);
-        return Identifiers.isValidRequestId(requestId)
-                        && feeds.findReservation(group.getCustomer(), requestId) == null
-                        && !group.getRequestIdsList().contains(requestId)
-                ? requestId
-                : coordinator.createRequestId(group.getCustomer(), "revision-");
+        while (!Identifiers.isValidRequestId(requestId)
+                || feeds.findReservation(group.getCustomer(), requestId) != null
+                || group.getRequestIdsList().contains(requestId)) {
+            requestId = coordinator.createRequestId(group.getCustomer(), "revision-");
+        }
+        return requestId;
     }
 
     /** The confirmation may rewrite every reservation of the changed feeds, and writes each member up to twice. */
