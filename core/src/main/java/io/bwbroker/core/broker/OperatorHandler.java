@@ -1,23 +1,24 @@
 package io.bwbroker.core.broker;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.config.ConfigEditor;
+import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.PendingEntry;
 import io.bwbroker.core.state.StoreReader;
-import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Appends what is not signalling: changes of configuration and documents. */
 record OperatorHandler(
@@ -28,8 +29,10 @@ record OperatorHandler(
         StoreReader reader) {
 
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
-        if (change.hasRemoveDescriptor()) {
-            removeDescriptor(actor, change, call);
+        String neighbourId = findDisconnectedDomain(change);
+        if (neighbourId != null) {
+            new BorderCheck(state, reader, environment, neighbourId, call)
+                    .runIfUnused(() -> appendChange(actor, change, call));
         } else {
             appendChange(actor, change, call);
         }
@@ -46,44 +49,25 @@ record OperatorHandler(
                 .runWhenDurable(() -> call.succeed(true));
     }
 
-    private void removeDescriptor(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
-        String neighbourId = change.getRemoveDescriptor();
-        long nowS = environment.getDomainTimeMs() / 1000;
-        int[] allocationCount = {0};
-        Sweep<Hold> sweep = new Sweep<>(
-                reader,
-                () -> (history, cursor) -> history.listLiveHolds(
-                        cursor, nowS, hold -> Borders.crossesBorder(hold, neighbourId), Sweep.PAGE_SIZE),
-                _ -> allocationCount[0]++);
-        call.onTimeout(() -> {
-            sweep.cancel();
-            call.runHandler(() -> checkBorderUnused(neighbourId, allocationCount[0]));
-        });
-        sweep.setCompletionListener(() -> call.runHandler(() -> {
-            checkBorderUnused(neighbourId, allocationCount[0]);
-            appendChange(actor, change, call);
-        }));
-        sweep.start();
+    /** Returns the domain with which the removal {@code change} ends all sessions, or null. */
+    private @Nullable String findDisconnectedDomain(ConfigChange change) {
+        if (!change.hasRemoveLink()) {
+            return change.hasRemoveDescriptor() ? change.getRemoveDescriptor() : null;
+        }
+        configChanges.checkUnused(change.getRemoveLink());
+        String domainId = state.getDomainId();
+        DomainConfig changed =
+                ConfigEditor.applyChange(domainId, state.getConfig().getMessage(), change);
+        return Iterables.getFirst(
+                Sets.difference(
+                        state.getConfig().getTopology().getNeighbours(domainId),
+                        new Topology(changed.getDirectory()).getNeighbours(domainId)),
+                null);
     }
 
     private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         PendingEntry entry = configChanges.append(actor, change);
         DomainConfig changed = state.getConfig().getMessage();
         entry.runWhenDurable(() -> call.succeed(changed));
-    }
-
-    /** Without the descriptor there is no session, so nothing on the border could be released. */
-    private void checkBorderUnused(String neighbourId, int allocationCount) {
-        long count = allocationCount
-                + state.getHolds().getHolds().stream()
-                        .filter(hold -> Borders.crossesBorder(hold, neighbourId))
-                        .count();
-        if (count > 0) {
-            throw new InvalidInputException(
-                    Reply.Kind.CONFLICT,
-                    "id",
-                    count + " allocations and holds cross the border with " + neighbourId
-                            + "; terminate them, or write the neighbour off");
-        }
     }
 }

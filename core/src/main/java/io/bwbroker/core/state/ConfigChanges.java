@@ -63,7 +63,8 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
         }
     }
 
-    private void checkUnused(String linkId) {
+    /** @throws InvalidInputException if the link has load from now on */
+    public void checkUnused(String linkId) {
         long peakMbps = getPeakMbps(linkId, clockGuard.getPastEndS(), Long.MAX_VALUE);
         if (peakMbps > 0) {
             throw new InvalidInputException(

@@ -1,0 +1,156 @@
+package io.bwbroker.core.broker;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.origin.PendingCalls.PendingCall;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Termination;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Fails a call with {@code CONFLICT} while any signal is still owed across the border with one neighbour. */
+final class BorderCheck {
+    /** Completed terminations are kept for ever, and the scan must end within the call's timeout. */
+    private static final int TERMINATION_PAGE_SIZE = 32 * Sweep.PAGE_SIZE;
+
+    private final DomainState state;
+    private final StoreReader reader;
+    private final BrokerEnvironment environment;
+    private final String neighbourId;
+    private final PendingCall<?> call;
+
+    /** The names of the kinds of records that have been found, once for each record. */
+    private final Multiset<String> findings = LinkedHashMultiset.create();
+
+    private @Nullable Sweep<?> sweep;
+
+    BorderCheck(
+            DomainState state,
+            StoreReader reader,
+            BrokerEnvironment environment,
+            String neighbourId,
+            PendingCall<?> call) {
+        this.state = state;
+        this.reader = reader;
+        this.environment = environment;
+        this.neighbourId = neighbourId;
+        this.call = call;
+    }
+
+    /** Runs {@code action} in the same turn as the last step of the check. */
+    void runIfUnused(Runnable action) {
+        call.onTimeout(() -> {
+            Objects.requireNonNull(sweep).cancel();
+            call.runHandler(this::checkFindings);
+        });
+        scanStore(action);
+    }
+
+    /** The scans take many turns, so they are repeated if a commit, release or credit has crossed the border meanwhile. */
+    private void scanStore(Runnable action) {
+        List<AttemptRecord> recentBefore = listRecentAttemptRecords();
+        Runnable finish = () -> call.runHandler(() -> {
+            checkFindings();
+            if (recentBefore.equals(listRecentAttemptRecords())) {
+                action.run();
+            } else {
+                scanStore(action);
+            }
+        });
+        // A write-off has given up everything but the capacity, and leaves a termination for each reservation.
+        countAllocations(isWrittenOff() ? finish : () -> countPendingCredits(() -> countTerminations(finish)));
+    }
+
+    private void countAllocations(Runnable next) {
+        String borderId = neighbourId;
+        long nowS = environment.getDomainTimeMs() / 1000;
+        countRows(
+                "allocations",
+                (history, cursor) -> history.listLiveHolds(
+                        cursor, nowS, hold -> Borders.crossesBorder(hold, borderId), Sweep.PAGE_SIZE),
+                _ -> true,
+                next);
+    }
+
+    private void countPendingCredits(Runnable next) {
+        countRows(
+                "unfinished releases",
+                (history, cursor) -> history.listPage(
+                        Table.PENDING_CREDIT,
+                        Hold.parser(),
+                        hold -> Table.PENDING_CREDIT.createKey(
+                                hold.getDecision().getSeq()),
+                        cursor,
+                        Sweep.PAGE_SIZE),
+                (Hold hold) -> Borders.crossesBorder(hold, neighbourId),
+                next);
+    }
+
+    /** The notices of a write-off are never answered by the neighbour that was written off. */
+    private void countTerminations(Runnable next) {
+        countRows(
+                "unfinished terminations",
+                (history, cursor) -> history.listPage(
+                        Table.TERMINATION,
+                        Termination.parser(),
+                        row -> Table.TERMINATION.createKey(row.getReservationIdBytes()),
+                        cursor,
+                        TERMINATION_PAGE_SIZE),
+                (Termination row) -> !row.getComplete()
+                        && !row.getAttempt().isEmpty()
+                        && !row.getDisruption().getWrittenOffDomain().equals(neighbourId)
+                        && crossesBorder(row.getAttempt()),
+                next);
+    }
+
+    private <T> void countRows(String kind, Sweep.PageReader<T> pageReader, Predicate<T> filter, Runnable next) {
+        sweep = new Sweep<>(reader, () -> pageReader, row -> findings.add(kind, filter.test(row) ? 1 : 0));
+        sweep.setCompletionListener(next);
+        sweep.start();
+    }
+
+    private void checkFindings() {
+        state.getHolds().getHolds().stream()
+                .filter(hold -> Borders.crossesBorder(hold, neighbourId))
+                .forEach(_ -> findings.add("holds"));
+        if (!findings.isEmpty()) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "id",
+                    findings.entrySet().stream()
+                                    .map(entry -> entry.getCount() + " " + entry.getElement())
+                                    .collect(Collectors.joining(" and "))
+                            + " cross the border with " + neighbourId
+                            + "; terminate its reservations and wait for their end, or write the neighbour off");
+        }
+    }
+
+    private boolean crossesBorder(ByteString attempt) {
+        LocalAttempt local = LocalAttempt.parseStored(attempt, state.getDomainId());
+        return local.getUpstreamDomain().equals(neighbourId)
+                || local.getDownstreamDomain().equals(neighbourId);
+    }
+
+    private boolean isWrittenOff() {
+        Termination order = reader.log().findTermination(neighbourId);
+        return order != null && order.getComplete() && order.hasDisruption();
+    }
+
+    private List<AttemptRecord> listRecentAttemptRecords() {
+        return state.getRecentAttemptRecords().listAttemptRecords(neighbourId);
+    }
+}
