@@ -57,6 +57,7 @@ public final class Coordinator implements OriginListener {
     private final Scheduler.PeriodicCheck progressCheck;
     private final Resumer resumer;
     private final Supersessions supersessions = new Supersessions(this);
+    private final PendingReleases pendingReleases = new PendingReleases(this);
 
     /** Oldest first. */
     private final Set<Negotiation> negotiations = new LinkedHashSet<>();
@@ -176,10 +177,11 @@ public final class Coordinator implements OriginListener {
         return release != null && release.mayBeReleased() ? release : null;
     }
 
-    /** Resumes the recovered reservations of {@code feed} that are still {@code COMMITTING}, and returns one to wait for, or null. */
+    /** Resumes the recovered reservations of {@code feed} that are still {@code COMMITTING} and its pending releases, and returns one to wait for, or null. */
     @Nullable
     Operation resumeRecoveredMembers(FeedState feed) {
-        Operation pending = null;
+        Operation pending = pendingReleases.resumeFeed(
+                feed.feed().getCustomer(), feed.feed().getFeedId());
         for (Reservation member : feed.reservations()) {
             if (Reservations.isCommitting(member)) {
                 pending = findUncertainOperation(member);
@@ -202,6 +204,10 @@ public final class Coordinator implements OriginListener {
 
     Resumer getResumer() {
         return resumer;
+    }
+
+    PendingReleases getPendingReleases() {
+        return pendingReleases;
     }
 
     Supersessions getSupersessions() {
@@ -246,12 +252,26 @@ public final class Coordinator implements OriginListener {
 
     /** Applies the revisions and starts the releases of {@code group}, which has no member to negotiate. It is stored if it has an ID. */
     void applyChanges(Group group) {
+        appendConfirmation(group, List.of());
+    }
+
+    /**
+     * Confirms {@code members} and the revisions of {@code group} in one entry, and returns the releases that it has started. Their records
+     * follow that entry, because a new leader derives them from it.
+     */
+    List<Release> appendConfirmation(Group group, List<Reservation> members) {
+        List<Reservation> releasing = new ArrayList<>();
         log.appendAtomically(() -> {
-            if (!group.getGroupId().isEmpty()) {
+            if (members.isEmpty() && !group.getGroupId().isEmpty()) {
                 log.append(LogRecord.newBuilder().setGroup(group));
             }
-            feeds.appendConfirmation(group, List.of()).forEach(this::startRelease);
+            releasing.addAll(feeds.appendConfirmation(group, members));
         });
+        feeds.listReservations(group.getCustomer(), group.getReleasedRequestIdsList()).stream()
+                .map(Reservations::getFeedId)
+                .distinct()
+                .forEach(feedId -> pendingReleases.resumeFeed(group.getCustomer(), feedId));
+        return releasing.stream().map(this::startRelease).toList();
     }
 
     /** Returns an unused request ID for a reservation that the origin makes itself. */

@@ -75,13 +75,22 @@ public final class CustomerHandler {
             startSetup(customer, requestId, request, call);
         } else {
             RequestSyntax.checkRepetition(existing, request);
-            awaitOutcome(key, call);
+            coordinator.getFeeds().prefetch(customer, List.of(requestId), () -> awaitOutcome(key, call));
         }
     }
 
     public void getReservation(String customer, String requestId, PendingCall<Reservation> call) {
         loadCertain(
-                customer, requestId, call, reservation -> call.completeAfterBarrier(new Reply.Success<>(reservation)));
+                customer,
+                requestId,
+                call,
+                reservation -> coordinator
+                        .getFeeds()
+                        .prefetch(
+                                customer,
+                                List.of(requestId),
+                                () -> call.completeAfterBarrier(new Reply.Success<>(
+                                        coordinator.getFeeds().addLists(reservation)))));
     }
 
     public void release(String customer, String requestId, PendingCall<Reservation> call) {
@@ -171,7 +180,7 @@ public final class CustomerHandler {
         }
     }
 
-    /** Returns true if the feed of {@code requestId} has a reservation that may be confirmed but is {@code COMMITTING}, and runs {@code retry} after its confirmation. */
+    /** Returns true if the feed of {@code requestId} has pending releases, or a reservation that may be confirmed but is {@code COMMITTING}, and runs {@code retry} after that. */
     boolean awaitRecoveredMembers(String customer, @Nullable String requestId, PendingCall<?> call, Runnable retry) {
         Reservation named = coordinator.getFeeds().findReservation(customer, requestId);
         if (named == null) {
@@ -226,7 +235,7 @@ public final class CustomerHandler {
     private void awaitOutcome(ByteString key, PendingCall<Reservation> call) {
         // A client that times out may have queued the same request many times.
         call.releasePermit();
-        Reservation reservation = getExisting(key);
+        Reservation reservation = coordinator.getFeeds().addLists(getExisting(key));
         Operation uncertain = coordinator.findUncertainOperation(reservation);
         if (uncertain instanceof Release) {
             uncertain.addListener(call, _ -> awaitOutcome(key, call));

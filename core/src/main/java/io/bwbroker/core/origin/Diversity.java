@@ -1,25 +1,54 @@
 package io.bwbroker.core.origin;
 
 import io.bwbroker.core.api.InvalidInputException;
-import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.Reservation;
-import java.util.LinkedHashSet;
+import io.bwbroker.proto.ReservationRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the reservations that a member of a transaction must be diverse from. A primary avoids every backup of the same time. A
  * backup avoids the leg that its {@code diverse_from} names, and by default the primary.
- *
- * @param releasedIds the request IDs of the reservations that the transaction releases without a replacement
  */
-record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedIds) {
+final class Diversity {
     static final int MAX_BACKUP_DEPTH = 4;
+
+    private final Feeds feeds;
+    private final List<Reservation> members;
+
+    /** The request IDs of the reservations that the transaction releases or replaces, and that no member must avoid. */
+    private final Set<String> endingIds;
+
+    /** Each feed is loaded once, rather than for each member. */
+    private final Map<String, List<Reservation>> bookedByFeedId = new HashMap<>();
+
+    /** {@code releasedIds} are the request IDs of the reservations that the transaction releases without a replacement. */
+    Diversity(Feeds feeds, List<Reservation> members, List<String> releasedIds) {
+        this.feeds = feeds;
+        this.members = members;
+        this.endingIds = new HashSet<>(releasedIds);
+        for (Reservation member : members) {
+            ReservationRequest request = member.getRequest();
+            if (request.hasReplaces() && !request.getReplaces().equals(request.getDiverseFrom())) {
+                endingIds.add(request.getReplaces());
+            }
+        }
+    }
+
+    List<Reservation> getMembers() {
+        return members;
+    }
 
     /** Returns the members whose routes must be known before {@code member} is routed. */
     List<Reservation> listPrimaries(Reservation member) {
@@ -36,10 +65,12 @@ record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedId
             return List.of();
         }
         Reservation named = findNamed(member);
-        Set<Reservation> candidates = new LinkedHashSet<>();
+        Map<String, List<Reservation>> candidatesByFeedId = new LinkedHashMap<>();
         Stream.of(feeds.findReservation(member.getCustomer(), member.getFeedId()), named)
                 .filter(stored -> stored != null && Reservations.wasConfirmed(stored))
-                .forEach(stored -> candidates.addAll(feeds.getFeed(stored).listBooked()));
+                .forEach(stored -> candidatesByFeedId.put(Reservations.getFeedId(stored), listBooked(stored)));
+        List<Reservation> candidates = new ArrayList<>();
+        candidatesByFeedId.values().forEach(candidates::addAll);
         if (named != null
                 && member.getRequest().hasDiverseFrom()
                 && Reservations.wasConfirmed(named)
@@ -51,29 +82,31 @@ record Diversity(Feeds feeds, List<Reservation> members, List<String> releasedId
                 member.hasIntent() || !Requests.getEffective(member).hasPath();
         return candidates.stream()
                 .filter(other -> protects(member, named, other) || (avoidsBackups && isBackupOf(other, member)))
-                .filter(other -> !releasedIds.contains(other.getRequestId())
-                        && members.stream()
-                                .noneMatch(sibling ->
-                                        sibling.getRequest().getReplaces().equals(other.getRequestId())
-                                                && !sibling.getRequest()
-                                                        .getDiverseFrom()
-                                                        .equals(other.getRequestId())))
+                .filter(other -> !endingIds.contains(other.getRequestId()))
                 .map(Reservations::getRoute)
+                .distinct()
                 .toList();
     }
 
     /** Returns the present routes of the backups that a revision changes together with its primary {@code member}. */
     List<Route> listBackupRoutes(Reservation member) {
-        FeedState feed = member.hasIntent() && Reservations.isPrimary(member) ? feeds.getFeed(member) : null;
-        return feed == null
-                ? List.of()
-                : feed.listBooked().stream()
-                        .filter(booked -> members.stream()
-                                .anyMatch(backup -> isBackupOf(backup, member)
-                                        && backup.getPathList().equals(booked.getPathList())))
-                        .map(Reservations::getRoute)
-                        .distinct()
-                        .toList();
+        if (!member.hasIntent() || !Reservations.isPrimary(member)) {
+            return List.of();
+        }
+        Set<List<String>> paths = members.stream()
+                .filter(backup -> isBackupOf(backup, member))
+                .map(backup -> List.copyOf(backup.getPathList()))
+                .collect(Collectors.toSet());
+        return listBooked(member).stream()
+                .filter(booked -> !paths.isEmpty() && paths.contains(List.copyOf(booked.getPathList())))
+                .map(Reservations::getRoute)
+                .distinct()
+                .toList();
+    }
+
+    private List<Reservation> listBooked(Reservation member) {
+        return bookedByFeedId.computeIfAbsent(
+                Reservations.getFeedId(member), _ -> feeds.getFeed(member).listBooked());
     }
 
     void checkDepth(Reservation member) {

@@ -18,7 +18,10 @@ import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the calls about one feed. {@code feedId} may be the request ID of any of its confirmed reservations. */
 public record FeedHandler(Coordinator coordinator, CustomerHandler customers, GroupHandler groups) {
@@ -122,18 +125,28 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                 return;
             }
             call.onTimeout(() -> call.runHandler(() -> getFeed(customer, feedId, call)));
-            feed.reservations().stream()
+            List<Supplier<@Nullable Operation>> releases = feed.reservations().stream()
                     .filter(member -> member.getPhase() == Reservation.Phase.RELEASING)
-                    .findFirst()
-                    .ifPresentOrElse(
-                            member -> coordinator.startRelease(member).addListener(call, _ -> call.runHandler(retry)),
-                            () -> call.completeAfterBarrier(new Reply.Success<>(feed.toStatus())));
+                    .<Supplier<@Nullable Operation>>map(member -> () -> resumeRelease(member))
+                    .toList();
+            if (releases.isEmpty()) {
+                call.completeAfterBarrier(new Reply.Success<>(feed.toStatus()));
+            } else {
+                Operation.awaitAll(releases, call, () -> call.runHandler(retry));
+            }
         });
+    }
+
+    /** Returns null once {@code releasing} is released. */
+    private @Nullable Release resumeRelease(Reservation releasing) {
+        Reservation current =
+                Objects.requireNonNull(coordinator.getLog().findReservation(Reservations.createKey(releasing)));
+        return current.getPhase() == Reservation.Phase.RELEASING ? coordinator.startRelease(current) : null;
     }
 
     private void quoteNextMember(
             Diversity diversity, FeedStatus.Builder result, RequestQueue.Permit permit, PendingCall<FeedStatus> call) {
-        List<Reservation> members = diversity.members();
+        List<Reservation> members = diversity.getMembers();
         Reservation member = members.get(result.getReservationsCount());
         List<Route> primaryRoutes = diversity.listPrimaries(member).stream()
                 .map(members::indexOf)

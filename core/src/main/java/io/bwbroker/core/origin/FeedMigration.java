@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.BackupLegs;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
@@ -60,7 +61,7 @@ record FeedMigration(Feeds feeds, StoreReader reader) {
         boolean backup = !request.hasReplaces() && !request.hasExtendedRequestId() && !referenced.equals(row);
         Reservation assigned = row.toBuilder()
                 .setFeedId(Feeds.isChange(row) ? feed.feed().getFeedId() : "")
-                .setLegId(backup ? FeedEditor.selectLegId(feed, row) : referenced.getLegId())
+                .setLegId(backup ? new BackupLegs(feed).selectLegId(row) : referenced.getLegId())
                 .setOriginalRequestId(request.getReroute() ? Reservations.getOriginalId(referenced) : "")
                 .build();
         // A pending reservation joins its feed when it is confirmed.

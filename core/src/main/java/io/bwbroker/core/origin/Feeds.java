@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
@@ -16,6 +17,7 @@ import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -25,6 +27,7 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupRelease;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.PendingRelease;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,13 +40,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads feeds, and writes each in the log entry that changes its reservations. A feed of one undisturbed reservation has no row. */
 final class Feeds {
+    private static final int MAX_PREFETCH_COUNT_PER_TURN = 2048;
+
     private final DomainState state;
     private final LeaderLog log;
     private final StoreReader reader;
@@ -51,6 +56,11 @@ final class Feeds {
     private final BrokerEnvironment environment;
     private final FeedMigration migration;
     private Runnable watchListener = () -> {};
+
+    /** The feed that was loaded last, and the {@link LeaderLog#getRecordCount} for which it is valid. */
+    private @Nullable FeedState cachedFeed;
+
+    private long cachedRecordCount;
 
     Feeds(DomainState state, StoreReader reader, ClockGuard clockGuard, BrokerEnvironment environment) {
         this.state = state;
@@ -120,7 +130,30 @@ final class Feeds {
 
     /** Returns the feed of {@code member}, which was confirmed. */
     FeedState getFeed(Reservation member) {
-        return FeedState.load(log::find, member);
+        FeedState feed = cachedFeed;
+        if (feed == null
+                || cachedRecordCount != log.getRecordCount()
+                || !feed.feed().getFeedId().equals(Reservations.getFeedId(member))
+                || !feed.feed().getCustomer().equals(member.getCustomer())) {
+            feed = FeedState.load(log::find, member);
+            // A feed of one reservation may have no row, and then depends on the argument.
+            cachedFeed = feed.reservations().size() > 1 ? feed : null;
+            cachedRecordCount = log.getRecordCount();
+        }
+        return feed;
+    }
+
+    /** Returns the row of a feed, without its labels and reservations. */
+    @Nullable
+    Feed findRow(String customer, String feedId) {
+        return log.find(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
+    }
+
+    /** As {@link FeedState#addLists}, for a reservation in any phase. */
+    Reservation addLists(Reservation reservation) {
+        return Reservations.isBooked(reservation) && isIndexed()
+                ? getFeed(reservation).addLists(reservation)
+                : reservation;
     }
 
     /** Runs {@code task} once the reservations with {@code requestIds}, and their feeds, can be read without blocking. */
@@ -144,7 +177,8 @@ final class Feeds {
     /**
      * Appends the confirmation of {@code members}, and the revisions of {@code group}. The caller makes the records atomic.
      *
-     * @return the reservations that these replace or release, which are stored as {@code RELEASING}
+     * @return the reservations that these replace or release, which are stored as {@code RELEASING}. Releases beyond one
+     *     {@link ReleasePage} are left to {@link PendingReleases}.
      */
     List<Reservation> appendConfirmation(Group group, List<Reservation> members) {
         Map<String, FeedEditor> editorsByFeedId = new LinkedHashMap<>();
@@ -175,23 +209,25 @@ final class Feeds {
             }
         }
         long arrivalMs = getArrivalMs(group);
-        for (String requestId : group.getReleasedRequestIdsList()) {
-            Reservation old = findReservation(group.getCustomer(), requestId);
-            if (old != null && Reservations.isBooked(old)) {
-                releasing.add(beginRelease(old, group, arrivalMs));
-                if (group.getChangesCount() == 0) {
-                    // A recovered group has no change that sets the intent.
-                    getEditor.apply(old).addRelease(releasing.getLast());
-                } else {
-                    getEditor.apply(old).putReservation(releasing.getLast());
-                }
-                log.append(LogRecord.newBuilder().addRelatedReservations(releasing.getLast()));
+        Map<String, List<Reservation>> releasedByFeedId =
+                groupByFeedId(group.getCustomer(), group.getReleasedRequestIdsList());
+        ReleasePage page = new ReleasePage(this, log);
+        releasedByFeedId.values().forEach(released -> {
+            List<Reservation> booked =
+                    released.stream().filter(Reservations::isBooked).toList();
+            if (!booked.isEmpty()) {
+                page.appendReleases(getEditor.apply(booked.getFirst()), createPendingRelease(group, booked, arrivalMs));
             }
-        }
-
+        });
+        releasing.addAll(page.listReleasing());
+        Map<String, List<Reservation>> membersByFeedId = groupByFeedId(group.getCustomer(), group.getRequestIdsList());
         Set<String> revisedIds = new HashSet<>();
         for (FeedChange change : group.getChangesList()) {
-            appendRevision(group, change);
+            appendRevision(
+                    group,
+                    change,
+                    membersByFeedId.getOrDefault(change.getFeedId(), List.of()),
+                    releasedByFeedId.getOrDefault(change.getFeedId(), List.of()));
             if (!change.getSuperseded()) {
                 revisedIds.add(change.getFeedId());
                 FeedEditor editor = getEditor.apply(
@@ -250,19 +286,19 @@ final class Feeds {
         if (receipt == null) {
             editor.updateChangeTime(before, environment.getDomainTimeMs());
         } else {
-            editor.selectLatestIntent(before, receipt, member.getArrivalMs());
+            editor.selectLatestIntent(before, receipt, member);
         }
         Event.Builder cause = Event.newBuilder();
         member.getDisruptionsList().stream()
                 .filter(Disruptions::isTermination)
                 .forEach(termination -> Disruptions.setCause(cause, termination));
-        LogRecord.Builder record =
-                createRecord(editor.buildState(), cause.build()).setReservation(member);
+        LogRecord.Builder record = createRecord(editor.buildState(), cause.build())
+                .setReservation(Reservations.isUnreleased(member) ? member : editor.addFinalLists(member));
         int index = Iterables.indexOf(
                 record.getRelatedReservationsList(),
                 related -> related.getRequestId().equals(member.getRequestId()));
         if (index >= 0) {
-            // This copy of the member has the lists that the feed derives.
+            // This copy of the member has its left_behind.
             record.setReservation(record.getRelatedReservations(index)).removeRelatedReservations(index);
         }
         return record.addAllRelatedReservations(replaced);
@@ -296,11 +332,7 @@ final class Feeds {
 
     /** Returns whether the feed of {@code reservation} cannot be derived from it alone. */
     boolean needsRow(Reservation reservation) {
-        return isChange(reservation)
-                || log.find(
-                                StoreKeys.createFeedKey(reservation.getCustomer(), reservation.getRequestId()),
-                                Feed.parser())
-                        != null;
+        return isChange(reservation) || findRow(reservation.getCustomer(), reservation.getRequestId()) != null;
     }
 
     /** Returns whether {@code reservation} joins a feed, rather than starts one. */
@@ -308,31 +340,34 @@ final class Feeds {
         return !reservation.getFeedId().isEmpty() || RequestSyntax.findReferencedId(reservation.getRequest()) != null;
     }
 
-    private Reservation beginRelease(Reservation booked, Group group, long arrivalMs) {
-        Reservation.Builder releasing = Release.begin(log, booked, getNowS());
+    private Map<String, List<Reservation>> groupByFeedId(String customer, List<String> requestIds) {
+        return listReservations(customer, requestIds).stream()
+                .collect(Collectors.groupingBy(Reservations::getFeedId, LinkedHashMap::new, Collectors.toList()));
+    }
+
+    private static PendingRelease createPendingRelease(Group group, List<Reservation> booked, long arrivalMs) {
+        // The backups come first, so that the later pages need not list them in each part of the primary.
+        PendingRelease.Builder release = PendingRelease.newBuilder()
+                .addAllRequestIds(Lists.transform(
+                        booked.size() > Sweep.PAGE_SIZE ? booked.reversed() : booked, Reservation::getRequestId))
+                .setChangesIntent(group.getChangesCount() == 0);
         if (!group.getGroupId().isEmpty()) {
-            releasing.setGroupRelease(GroupRelease.newBuilder()
+            release.setGroupRelease(GroupRelease.newBuilder()
                     .setGroupId(group.getGroupId())
                     .setDigest(group.getDigest())
                     .setMemberCount(group.getRequestIdsCount())
-                    .setArrivalMs(arrivalMs)
-                    .setCreditMicros(Reservations.sumCreditsMicros(releasing)));
+                    .setArrivalMs(arrivalMs));
         }
-        return releasing.build();
+        return release.build();
     }
 
     /** Stores one feed's part of a customer's group as its revision with the group's ID, so that repeating it there buys nothing. */
-    private void appendRevision(Group group, FeedChange change) {
+    private void appendRevision(Group group, FeedChange change, List<Reservation> members, List<Reservation> released) {
         String groupId = Revisions.createGroupId(
                 change.getFeedId(), Revisions.getRevisionId(change.getRevision(), group.getGroupId()));
         if (!group.getGroupId().isEmpty()
                 && log.findGroup(StoreKeys.createGroupKey(group.getCustomer(), groupId)) == null) {
-            UnaryOperator<List<String>> filterByFeed =
-                    requestIds -> listReservations(group.getCustomer(), requestIds).stream()
-                            .filter(reservation ->
-                                    Reservations.getFeedId(reservation).equals(change.getFeedId()))
-                            .map(Reservation::getRequestId)
-                            .toList();
+
             FeedRevision revision =
                     change.getRevision().toBuilder().clearRevisionId().build();
             log.append(LogRecord.newBuilder()
@@ -341,15 +376,14 @@ final class Feeds {
                             .setGroupId(groupId)
                             .setDigest(Revisions.computeDigest(List.of(), Map.of(change.getFeedId(), revision)))
                             .addChanges(change.toBuilder().setRevision(revision))
-                            .addAllRequestIds(filterByFeed.apply(group.getRequestIdsList()))
-                            .addAllReleasedRequestIds(filterByFeed.apply(group.getReleasedRequestIdsList()))));
+                            .addAllRequestIds(Lists.transform(members, Reservation::getRequestId))
+                            .addAllReleasedRequestIds(Lists.transform(released, Reservation::getRequestId))));
         }
     }
 
     /** Returns whether the row of its feed lists {@code reservation}. */
     private boolean isListed(Reservation reservation) {
-        Feed feed = log.find(
-                StoreKeys.createFeedKey(reservation.getCustomer(), Reservations.getFeedId(reservation)), Feed.parser());
+        Feed feed = findRow(reservation.getCustomer(), Reservations.getFeedId(reservation));
         return feed != null && feed.getRequestIdsList().contains(reservation.getRequestId());
     }
 
@@ -362,9 +396,9 @@ final class Feeds {
             releasing.addAll(addMember(editor, migration.assignFeed(old), /* confirming= */ false));
         }
         if (old != null && Reservations.isUnreleased(old)) {
-            releasing.add(Release.beginReplacement(log, old, member)
+            releasing.add(editor.addFinalLists(Release.beginReplacement(log, old, member)
                     .setReplacementReported(confirming)
-                    .build());
+                    .build()));
         }
         releasing.forEach(editor::putReservation);
         editor.addMember(member, old);
@@ -386,7 +420,11 @@ final class Feeds {
     }
 
     private void prefetchKeys(Iterator<ByteString> keys, Runnable task) {
-        while (keys.hasNext()) {
+        for (int count = 0; keys.hasNext(); count++) {
+            if (count == MAX_PREFETCH_COUNT_PER_TURN) {
+                log.getOpenEntry().runWhenDurable(() -> reader.scheduler().schedule(0, () -> prefetchKeys(keys, task)));
+                return;
+            }
             ByteString key = keys.next();
             if (!reader.isResident(key)) {
                 reader.prefetch(key, () -> prefetchKeys(keys, task));

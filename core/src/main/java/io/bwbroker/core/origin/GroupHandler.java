@@ -135,6 +135,7 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
             answerAfter(stored, this::findPendingOperation, call);
             return;
         }
+        GroupSize.checkFeeds(coordinator.getFeeds(), submission.group.getCustomer(), submission.listReferencedIds());
         Runnable retry = () -> loadAndStart(submission, call);
         if (submission.listReferencedIds().stream()
                 .anyMatch(id -> customers.awaitRecoveredMembers(submission.group.getCustomer(), id, call, retry))) {
@@ -233,22 +234,28 @@ public record GroupHandler(LeaderLog log, Coordinator coordinator, CustomerHandl
                     return member == null ? null : findOperation.apply(member);
                 });
         Stream<Supplier<@Nullable Operation>> releases = group.getReleasedRequestIdsList().stream()
-                .map(requestId ->
-                        () -> coordinator.findOperation(StoreKeys.createReservationKey(group.getCustomer(), requestId))
-                                                instanceof Release release
-                                        && release.isProgressing()
-                                ? release
-                                : null);
+                .map(requestId -> () -> findRelease(group.getCustomer(), requestId));
         Operation.awaitAll(
                 Stream.concat(members, releases).toList(),
                 call,
                 () -> call.completeAfterBarrier(new Reply.Success<>(createStatus(group))));
     }
 
+    /** Returns what the release of a group's {@code requestId} waits for: its page, or its path unless that has stalled. */
+    private @Nullable Operation findRelease(String customer, String requestId) {
+        Reservation released = coordinator.getFeeds().findReservation(customer, requestId);
+        if (released != null && Reservations.isBooked(released)) {
+            return coordinator.getPendingReleases().resumeFeed(customer, Reservations.getFeedId(released));
+        }
+        Operation operation = coordinator.findOperation(StoreKeys.createReservationKey(customer, requestId));
+        return operation instanceof Release release && release.isProgressing() ? release : null;
+    }
+
     private GroupStatus createStatus(Group group) {
         List<Reservation> members = listMembers(group);
-        GroupStatus.Builder status =
-                GroupStatus.newBuilder().setGroupId(group.getGroupId()).addAllReservations(members);
+        GroupStatus.Builder status = GroupStatus.newBuilder()
+                .setGroupId(group.getGroupId())
+                .addAllReservations(Lists.transform(members, coordinator.getFeeds()::addLists));
         if (members.stream().allMatch(Reservations::wasConfirmed)) {
             List<Reservation> released = coordinator.getFeeds().listReleased(group);
             status.setCostMicros(members.stream().mapToLong(this::getCostMicros).sum()

@@ -11,7 +11,6 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
-import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +33,6 @@ final class GroupPlan {
     private final List<Reservation> members = new ArrayList<>();
     /** The feeds that the confirmation writes, by ID. */
     private final Map<String, FeedState> changedFeeds = new HashMap<>();
-
-    private long labelBytes;
 
     /** It plans only what is missing: everything, or what no neighbour has returned in a recovery. */
     GroupPlan(
@@ -108,6 +106,13 @@ final class GroupPlan {
                 changedFeeds.computeIfAbsent(member.getFeedId(), _ -> feeds.getFeed(referenced));
             }
         }
+        changedFeeds.forEach((feedId, feed) -> RequestResolver.checkGrowth(
+                "reservations",
+                feed,
+                members.stream()
+                        .filter(member -> member.getFeedId().equals(feedId)
+                                && !member.getRequest().hasReplaces())
+                        .count()));
     }
 
     /** An extension starts where its leg ends now, so no sibling may change that leg. */
@@ -179,12 +184,12 @@ final class GroupPlan {
                     .build());
             group.addRequestIds(memberId);
         }
+        Set<String> recoveredIds = recovered == null ? Set.of() : Set.copyOf(recovered.getReleasedRequestIdsList());
         plan.releases().stream()
                 .map(Reservation::getRequestId)
-                .filter(releasedId -> !group.getReleasedRequestIdsList().contains(releasedId))
+                .filter(releasedId -> !recoveredIds.contains(releasedId))
                 .forEach(group::addReleasedRequestIds);
         group.addChanges(change.setIntent(plan.intent()));
-        labelBytes += (feed.reservations().size() + 1L) * revision.getLabels().getSerializedSize();
     }
 
     /**
@@ -229,19 +234,9 @@ final class GroupPlan {
         return requestId;
     }
 
-    /** The confirmation may rewrite every reservation of the changed feeds, and writes each member up to twice. */
     private void checkSize() {
         InvalidInputException.checkRange(
                 "number of reservations", group.getRequestIdsCount(), 0, Limits.MAX_GROUP_SIZE);
-        long byteCount = labelBytes
-                + 2 * members.stream().mapToLong(Reservation::getSerializedSize).sum()
-                + 2
-                        * changedFeeds.values().stream()
-                                .mapToLong(feed -> feed.toStatus().getSerializedSize())
-                                .sum();
-        if (byteCount > LeaderLog.MAX_ATOMIC_BYTES) {
-            throw new InvalidInputException(
-                    "body", "the change needs " + byteCount + " bytes in one log entry; split it");
-        }
+        GroupSize.checkConfirmation(feeds, group.build(), members, changedFeeds);
     }
 }

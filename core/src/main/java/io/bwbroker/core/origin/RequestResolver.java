@@ -3,8 +3,9 @@ package io.bwbroker.core.origin;
 import com.google.common.collect.Iterables;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
-import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.BackupLegs;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
@@ -28,6 +29,7 @@ import io.bwbroker.proto.ReservationRequest;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** Validates a request and turns it into an undecided reservation. It throws {@link InvalidInputException}. */
 record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment environment, Feeds feeds) {
     private static final int MAX_FEED_SIZE = 1024;
+
+    /** The row also lists the terminated legs and the unfinished releases. The rows of 1,024 reservations alone need about half of this. */
+    private static final int MAX_FEED_ROW_BYTES = 768 << 10;
+
     private static final long MAX_PAST_START_S = 15 * 60;
     private static final int MAX_YEARS_AHEAD = 2;
 
@@ -81,6 +87,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         Map<String, Reservation> membersById = new LinkedHashMap<>();
         members.forEach(member -> membersById.put(member.getRequestId(), member));
         Set<List<String>> joinedLegs = new HashSet<>();
+        Map<String, BackupLegs> legsByFeedId = new HashMap<>();
         for (int depth = 0; depth < Diversity.MAX_BACKUP_DEPTH; depth++) {
             for (Reservation backup : membersById.values().stream()
                     .filter(RequestResolver::lacksFeed)
@@ -91,7 +98,9 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 if (sibling == null) {
                     FeedState feed =
                             getGrowingFeed("diverse_from", getConfirmed("diverse_from", backup.getCustomer(), namedId));
-                    String legId = FeedEditor.selectLegId(feed, backup);
+                    String legId = legsByFeedId
+                            .computeIfAbsent(feed.feed().getFeedId(), _ -> new BackupLegs(feed))
+                            .selectLegId(backup);
                     assigned.setFeedId(feed.feed().getFeedId());
                     if (feed.feed().getReleased() && feed.feed().getDeleted()) {
                         throw createReleasedError("diverse_from", feed);
@@ -149,13 +158,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             }
         }
         FeedPlanner.Plan plan = planner.planRevision(revision, intent);
-        checkSize(
+        InvalidInputException.checkRange(
+                "number of reservations", plan.members().size(), 0, Limits.MAX_GROUP_SIZE);
+        checkGrowth(
                 "feed_id",
-                feed.listBooked().size()
-                        - plan.releases().size()
-                        + plan.members().stream()
+                feed,
+                plan.members().stream()
                                 .filter(member -> !member.getRequest().hasReplaces())
-                                .count());
+                                .count()
+                        - plan.releases().size());
         for (Reservation member : plan.members()) {
             checkSites(member.getSource(), member.getDestination());
             createRouteSearch(member);
@@ -415,7 +426,7 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             throw createReleasedError(field, member);
         }
         FeedState feed = feeds.getFeed(member);
-        checkSize(field, feed.listBooked().size() + 1L);
+        checkGrowth(field, feed, 1);
         return feed;
     }
 
@@ -455,10 +466,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         return domain;
     }
 
-    private static void checkSize(String field, long reservationCount) {
-        if (reservationCount > MAX_FEED_SIZE) {
+    /** A feed that an earlier release has let grow beyond the limits can still be changed in other ways. */
+    static void checkGrowth(String field, FeedState feed, long addedCount) {
+        if (addedCount > 0 && feed.listBooked().size() + addedCount > MAX_FEED_SIZE) {
             throw new InvalidInputException(
                     field, "a feed may have at most " + MAX_FEED_SIZE + " unreleased reservations");
+        }
+        if (addedCount > 0 && feed.feed().getSerializedSize() > MAX_FEED_ROW_BYTES) {
+            throw new InvalidInputException(
+                    field, "the feed's legs and unfinished releases need more than " + MAX_FEED_ROW_BYTES + " bytes");
         }
     }
 

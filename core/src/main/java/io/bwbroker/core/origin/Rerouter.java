@@ -149,7 +149,10 @@ final class Rerouter {
                 sweep.resume();
             }
             if ((!runningFeedWaits || hasStarted(feed))
-                    && (hasChanged(feed) || !listEnded(feed).isEmpty() || findCandidate(feed, Set.of()) != null)) {
+                    && (feed.feed().getPendingReleasesCount() > 0
+                            || hasChanged(feed)
+                            || !listEnded(feed).isEmpty()
+                            || findCandidate(feed, Set.of()) != null)) {
                 startFeed(feed);
             }
         }

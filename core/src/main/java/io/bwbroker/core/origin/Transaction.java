@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
@@ -394,17 +393,14 @@ final class Transaction {
         if (group != null && awaitRecoveredReleases(group)) {
             return;
         }
-        log.appendAtomically(() -> {
-            List<Reservation> releasing = coordinator
-                    .getFeeds()
-                    .appendConfirmation(
-                            Objects.requireNonNullElse(group, Group.getDefaultInstance()),
-                            members.stream()
-                                    .map(member -> getCurrent(member).build())
-                                    .toList());
-            members.forEach(member -> member.reservation = getCurrent(member).build());
-            finishAfterReleases(releasing);
-        });
+        List<Release> releases = coordinator.appendConfirmation(
+                Objects.requireNonNullElse(group, Group.getDefaultInstance()),
+                members.stream().map(member -> getCurrent(member).build()).toList());
+        members.forEach(member -> member.reservation = getCurrent(member).build());
+        if (group == null) {
+            first.reservation = coordinator.getFeeds().addLists(first.reservation);
+        }
+        finishAfterReleases(releases);
     }
 
     /** Returns true if {@code decided} releases a recovered reservation that is still {@code COMMITTING}, and confirms after it. */
@@ -441,7 +437,11 @@ final class Transaction {
                     .addDisruptions(writeOff.toBuilder().setStartS(Math.min(nowS, member.reservation.getStartS())));
             member.reservation = Release.begin(log, abandoned.build(), nowS).build();
         }
-        log.appendAtomically(() -> finishAfterReleases(Lists.transform(members, member -> member.reservation)));
+        log.appendAtomically(() -> members.forEach(
+                member -> log.append(coordinator.getFeeds().createRecord(member.reservation, /* receipt= */ null))));
+        finishAfterReleases(members.stream()
+                .map(member -> coordinator.startRelease(getCurrent(member).build()))
+                .toList());
     }
 
     private void writeOffUndecided(Member cause) {
@@ -486,11 +486,9 @@ final class Transaction {
                 .build();
     }
 
-    /** Starts the releases. The answer shows them finished, but waits for none that has stalled. */
-    private void finishAfterReleases(List<Reservation> releasing) {
-        Iterator<Release> releases =
-                releasing.stream().map(coordinator::startRelease).toList().iterator();
-        log.getOpenEntry().runWhenDurable(() -> awaitReleases(releases));
+    /** The answer shows {@code releases} finished, but waits for none that has stalled. */
+    private void finishAfterReleases(List<Release> releases) {
+        log.getOpenEntry().runWhenDurable(() -> awaitReleases(releases.iterator()));
     }
 
     private void awaitReleases(Iterator<Release> releases) {

@@ -1,6 +1,7 @@
 package io.bwbroker.core.signalling;
 
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.ReducedIntents;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
@@ -19,8 +20,15 @@ public final class ReservationReceipts {
         if (request.hasPath()) {
             request.setPath(Path.getDefaultInstance());
         }
-        return decided.toBuilder()
-                .setRequest(request)
+        Reservation.Builder reduced = decided.toBuilder();
+        if (decided.hasIntent()) {
+            // An earlier release has stored the whole intent in the request.
+            reduced.setIntent(ReducedIntents.reduceIntent(decided.getIntent(), decided.getLegId()));
+        }
+        if (decided.hasEffectiveRequest() && request.getLabelsCount() > 0) {
+            reduced.getEffectiveRequestBuilder().clearLabels();
+        }
+        return reduced.setRequest(request)
                 .clearCustomer()
                 .clearRequestId()
                 .clearPhase()
@@ -54,8 +62,11 @@ public final class ReservationReceipts {
         if (request.hasPath()) {
             request.setPath(Path.newBuilder().addAllLinks(attempt.getLinksList()));
         }
-        return reduced.toBuilder()
-                .setRequest(request)
+        Reservation.Builder expanded = reduced.toBuilder();
+        if (reduced.hasEffectiveRequest()) {
+            expanded.getEffectiveRequestBuilder().putAllLabels(request.getLabelsMap());
+        }
+        return expanded.setRequest(request)
                 .setCustomer(attempt.getCustomer())
                 .setRequestId(attempt.getRequestId())
                 .setPhase(Reservation.Phase.COMMITTING)

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * wait for a durable entry before it leaves the node as a binding answer.
  */
 public final class LeaderLog {
+    /** The replication library rejects a larger entry, which stops the node. */
+    public static final int MAX_ENTRY_BYTES = 8 << 20;
+
+    /** For the members of one transaction. */
     public static final int MAX_ATOMIC_BYTES = 3 << 20;
 
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
@@ -50,6 +54,7 @@ public final class LeaderLog {
     private final Deque<PendingEntry> unproposedEntries = new ArrayDeque<>();
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
+    private long recordCount;
     private boolean atomic;
     private boolean rolledBack;
 
@@ -70,6 +75,11 @@ public final class LeaderLog {
         return term;
     }
 
+    /** Returns the number of records appended in this term. No row changes while it stays the same. */
+    public long getRecordCount() {
+        return recordCount;
+    }
+
     public PendingEntry append(LogRecord.Builder builder) {
         LogRecord record = builder.build();
         return append(new LoggedRecord.Message(record, RecordCodec.encodeRecord(record)));
@@ -80,6 +90,7 @@ public final class LeaderLog {
         encoder.addRecord(record.getRecord());
         entry.addSize(record.getRecord().size());
         backlogBytes += record.getRecord().size();
+        recordCount++;
         newAttempt = null;
         state.applyRecord(record, entry);
         return entry;
@@ -103,7 +114,7 @@ public final class LeaderLog {
         return entry;
     }
 
-    /** Puts all records that {@code appender} appends, at most {@link #MAX_ATOMIC_BYTES}, into one entry, and returns it. */
+    /** Puts all records that {@code appender} appends into one entry, and returns it. The caller has bounded their size. */
     public PendingEntry appendAtomically(Runnable appender) {
         PendingEntry entry = getOpenEntry();
         atomic = true;

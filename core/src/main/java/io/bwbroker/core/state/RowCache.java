@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * plain setup finds none. See journal/outage-load.md.
  */
 final class RowCache {
-    /** Of serialized rows. */
-    private static final long MAX_BYTES = 1 << 20;
+    /** Of serialized rows. The largest feed fits, because each step of its change reads all of it. */
+    private static final long MAX_BYTES = 16 << 20;
+
+    private static final int MAX_ROW_COUNT = 8192;
 
     /** The least recently used is first. */
     private final SequencedMap<ByteString, MessageLite> rows = new LinkedHashMap<>(16, 0.75f, true);
@@ -28,7 +30,7 @@ final class RowCache {
     void addRow(ByteString key, MessageLite row) {
         rows.put(key, row);
         byteCount += row.getSerializedSize();
-        while (byteCount > MAX_BYTES) {
+        while (byteCount > MAX_BYTES || rows.size() > MAX_ROW_COUNT) {
             byteCount -= rows.pollFirstEntry().getValue().getSerializedSize();
         }
     }

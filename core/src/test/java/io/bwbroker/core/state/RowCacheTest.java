@@ -25,12 +25,12 @@ class RowCacheTest {
 
     @Test
     void evictsTheLeastRecentlyUsedRowBySize() {
-        cache.addRow(createKey(0), createRow(400_000));
+        cache.addRow(createKey(0), createRow(6_400_000));
         cache.addRow(createKey(1), createRow(1));
-        cache.updateRow(createKey(1), createRow(400_000));
+        cache.updateRow(createKey(1), createRow(6_400_000));
         assertThat(cache.findRow(createKey(0))).isNotNull();
 
-        cache.addRow(createKey(2), createRow(400_000));
+        cache.addRow(createKey(2), createRow(6_400_000));
 
         assertThat(cache.findRow(createKey(0))).isNotNull();
         assertThat(cache.findRow(createKey(1))).isNull();

@@ -62,7 +62,7 @@ public final class FeedDocuments {
                 state.reservations().stream()
                         .filter(member -> member.getPhase() != Reservation.Phase.RELEASED)
                         .toList(),
-                (_, member) -> ReservationDocuments.writeReservation(json, origin, member, nowS));
+                (_, member) -> ReservationDocuments.writeReservation(json, origin, state.addLists(member), nowS));
     }
 
     public static void writeRevision(JsonGenerator json, String origin, GroupStatus revision, long nowS)

@@ -1,10 +1,12 @@
 package io.bwbroker.simulation.federation;
 
+import com.google.common.base.Verify;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.broker.Broker;
 import io.bwbroker.core.model.store.KeyValueStore;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
@@ -148,7 +150,9 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     @Override
     public byte[] pollEntry() {
-        return broker.pollEntry();
+        byte[] entry = broker.pollEntry();
+        Verify.verify(entry.length <= LeaderLog.MAX_ENTRY_BYTES, "%s proposes an entry of size=%s", this, entry.length);
+        return entry;
     }
 
     @Override

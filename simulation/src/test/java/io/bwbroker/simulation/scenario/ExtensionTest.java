@@ -122,7 +122,9 @@ class ExtensionTest {
     }
 
     private List<String> listExtensions(String requestId) {
-        return scenario.getModel("d0").findReservation("d0/jelvane/" + requestId).getExtensionsList().stream()
+        ClientCall<Reservation> call = scenario.client.getReservation(scenario.getLeader("d0"), requestId);
+        scenario.runUntilSettled();
+        return call.getValue().getExtensionsList().stream()
                 .map(Extension::getRequestId)
                 .toList();
     }

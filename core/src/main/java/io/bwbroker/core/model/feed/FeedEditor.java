@@ -1,7 +1,6 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.collect.Maps;
-import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
@@ -9,14 +8,18 @@ import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.PendingRelease;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies confirmations, releases and revisions to a feed. It reads and writes no store. */
@@ -24,6 +27,7 @@ public final class FeedEditor {
     /** Starts the names of the labels in which {@code bwbroker book} stores a feed's schedule and row. */
     public static final String RESERVED_LABEL_PREFIX = "book.";
 
+    private final FeedState initialState;
     private final Feed.Builder feed;
     private final FeedIntent.Builder intent;
     private final Map<String, Reservation> reservationsById = new LinkedHashMap<>();
@@ -31,19 +35,28 @@ public final class FeedEditor {
     private final Map<String, Reservation> replacedById = new HashMap<>();
 
     public FeedEditor(FeedState state) {
+        initialState = state;
         feed = state.feed().toBuilder();
         intent = state.getIntent().toBuilder();
         state.reservations().forEach(this::putReservation);
     }
 
-    /** Returns the leg of the new backup {@code backup}: one with the same sites and bandwidth that lacks its time, or a new one. */
-    public static String selectLegId(FeedState state, Reservation backup) {
-        return state.getIntent().getBackupsMap().keySet().stream()
-                .filter(legId -> FeedState.getLeg(state.getIntent(), legId).equals(Reservations.getLeg(backup))
-                        && state.listBooked(legId).stream().noneMatch(other -> Reservations.overlap(other, backup)))
-                .sorted()
-                .findFirst()
-                .orElse(backup.getRequestId());
+    public String getCustomer() {
+        return feed.getCustomer();
+    }
+
+    /** Returns {@code releasing} with the extensions and backups that it had before this change. */
+    public Reservation addFinalLists(Reservation releasing) {
+        return initialState.deriveLists(releasing);
+    }
+
+    public void addPendingRelease(PendingRelease release) {
+        feed.addPendingReleases(release);
+    }
+
+    public FeedEditor clearPendingReleases() {
+        feed.clearPendingReleases();
+        return this;
     }
 
     public FeedState getState() {
@@ -70,9 +83,9 @@ public final class FeedEditor {
         }
         if (member.hasIntent()) {
             if (member.getArrivalMs() > feed.getChangedMs()) {
-                intent.clear().mergeFrom(member.getIntent());
+                ReducedIntents.applyIntent(member.getIntent(), member.getLegId(), intent);
                 if (Reservations.isCommitting(member)) {
-                    feed.setRecoveredIntentMs(member.getArrivalMs());
+                    recordRecoveredIntent(member.getIntent(), member.getArrivalMs());
                 }
             } else if (Reservations.isCommitting(member)) {
                 applyLegIntent(member);
@@ -151,15 +164,31 @@ public final class FeedEditor {
      * Corrects the intent after a recovered record was added to {@code before}, because records return in any order.
      *
      * @param receipt {@code ReleaseReceipt.feed}, which is empty for a commit
-     * @param arrivalMs the arrival time of the record's reservation
+     * @param member the record's reservation
      */
-    public void selectLatestIntent(Feed before, Feed receipt, long arrivalMs) {
+    public void selectLatestIntent(Feed before, Feed receipt, Reservation member) {
+        String legId = member.getLegId();
+        long changeMs = Math.max(receipt.getChangedMs(), member.getArrivalMs());
         feed.setDeleted(before.getDeleted() || receipt.getDeleted());
         if (receipt.hasIntent() && receipt.getChangedMs() >= feed.getChangedMs()) {
-            intent.clear().mergeFrom(receipt.getIntent());
-            feed.setChangedMs(receipt.getChangedMs()).setRecoveredIntentMs(receipt.getChangedMs());
-        } else if (Math.max(receipt.getChangedMs(), arrivalMs) <= before.getRecoveredIntentMs()) {
+            ReducedIntents.applyIntent(receipt.getIntent(), legId, intent);
+            feed.setChangedMs(receipt.getChangedMs());
+            recordRecoveredIntent(receipt.getIntent(), receipt.getChangedMs());
+        } else if (changeMs <= before.getRecoveredIntentMs()) {
             intent.clear().mergeFrom(before.getIntent());
+        } else if (changeMs <= before.getReducedIntentMs()) {
+            ReducedIntents.copyPrimary(before.getIntent(), intent);
+            if (intent.containsBackups(legId) && !before.getIntent().containsBackups(legId)) {
+                ReducedIntents.applyCommonValues(before.getRecoveredCommonBackup(), legId, intent);
+            }
+        }
+    }
+
+    private void recordRecoveredIntent(FeedIntent recovered, long changeMs) {
+        if (recovered.hasCommonBackup()) {
+            feed.setReducedIntentMs(changeMs).setRecoveredCommonBackup(recovered.getCommonBackup());
+        } else {
+            feed.setRecoveredIntentMs(changeMs);
         }
     }
 
@@ -194,17 +223,11 @@ public final class FeedEditor {
         } else if (Revisions.isCleared(revision, "reroute_percent")) {
             feed.clearReroutePercent();
         }
-        for (Reservation booked : getState().listBooked()) {
-            ReservationRequest request =
-                    Revisions.applyTerms(revision, Requests.getEffective(booked), booked.getLegId());
-            if (!request.equals(Requests.getEffective(booked))) {
-                putReservation(booked.toBuilder().setEffectiveRequest(request).build());
-            }
-        }
+        getState().listBooked().forEach(booked -> putReservation(Revisions.applyTerms(revision, booked)));
         return this;
     }
 
-    /** Returns the feed to store: released reservations are settled, and the booked ones list their extensions and backups. */
+    /** Returns the feed to store: released reservations are settled, and the customer's replacements list what they leave behind. */
     public FeedState buildState() {
         FeedState state = getState();
         List<Reservation> booked = state.listBooked();
@@ -213,11 +236,12 @@ public final class FeedEditor {
         for (Reservation reservation : state.reservations()) {
             // An extension takes its path from the last reservation, also from one that was released at its end.
             if (reservation.getPhase() == Reservation.Phase.RELEASED
-                    && !reservation.equals(state.findLast(reservation.getLegId()))) {
+                    && !(Reservations.isSettled(reservation)
+                            && reservation.equals(state.findLast(reservation.getLegId())))) {
                 result.setSettledMicros(result.getSettledMicros() + Reservations.getNetMicros(reservation));
             } else {
                 result.addRequestIds(reservation.getRequestId());
-                kept.add(Reservations.isUnreleased(reservation) ? addLists(reservation, booked) : reservation);
+                kept.add(Reservations.isUnreleased(reservation) ? addLeftBehind(reservation, booked) : reservation);
             }
         }
         return new FeedState(result.build(), kept);
@@ -231,9 +255,7 @@ public final class FeedEditor {
             return;
         }
         if (Reservations.isPrimary(revised)) {
-            intent.setPrimary(earlier.getPrimary())
-                    .setStartS(earlier.getStartS())
-                    .setEndS(earlier.getEndS());
+            ReducedIntents.copyPrimary(earlier, intent);
         } else {
             intent.putBackups(legId, earlier.getBackupsOrDefault(legId, FeedLeg.getDefaultInstance()));
         }
@@ -258,7 +280,7 @@ public final class FeedEditor {
             own = backup.getMbps() == primary.getMbps() ? own.clearMbps() : own.setMbps(backup.getMbps());
         }
         intent.putBackups(backup.getLegId(), own.build());
-        if (getState().findLast("") == null) {
+        if (getLegState("").findLast("") == null) {
             fitInterval(backup);
         }
     }
@@ -295,7 +317,7 @@ public final class FeedEditor {
     private void fitInterval(Reservation member) {
         long startS = member.getStartS();
         long endS = member.getEndS();
-        List<Reservation> leg = getState().listBooked(member.getLegId());
+        List<Reservation> leg = getLegState(member.getLegId()).listBooked();
         for (Reservation other : leg) {
             endS = other.getStartS() <= endS ? Math.max(endS, other.getEndS()) : endS;
         }
@@ -320,53 +342,46 @@ public final class FeedEditor {
         }
     }
 
-    /** The first reservation of a leg lists all later ones as its extensions, and any other those that name it. */
-    private Reservation addLists(Reservation reservation, List<Reservation> booked) {
-        String requestId = reservation.getRequestId();
-        Reservation.Builder result = reservation.toBuilder().clearExtensions().clearBackups();
-        boolean first = booked.stream()
-                .noneMatch(other ->
-                        other.getLegId().equals(reservation.getLegId()) && other.getStartS() < reservation.getStartS());
-        for (Reservation other : booked) {
-            if (other.getLegId().equals(reservation.getLegId())) {
-                if (other.getRequest().getExtendedRequestId().equals(requestId)
-                        || (first
-                                && other.getStartS() >= reservation.getEndS()
-                                && other.getStartS() <= intent.getEndS())) {
-                    result.addExtensions(Extension.newBuilder()
-                            .setRequestId(other.getRequestId())
-                            .setEndS(other.getEndS()));
-                }
-            } else if (Requests.getEffective(other).getDiverseFrom().equals(requestId)
-                    || (Reservations.isPrimary(reservation) && Reservations.overlap(reservation, other))) {
-                result.addBackups(other.getRequestId());
-            }
-        }
-        Reservation old = replacedById.get(requestId);
-        if (old != null) {
-            result.clearLeftBehind();
-            booked.stream()
-                    .filter(other -> isLeftBehind(other, old, reservation))
-                    .forEach(other -> result.addLeftBehind(other.getRequestId()));
-        }
-        return result.build();
+    /** Returns one leg with the feed's interval. Unlike {@link #getState}, it neither sorts nor copies the other legs. */
+    private FeedState getLegState(String legId) {
+        return new FeedState(
+                Feed.newBuilder()
+                        .setIntent(FeedIntent.newBuilder()
+                                .setStartS(intent.getStartS())
+                                .setEndS(intent.getEndS()))
+                        .build(),
+                reservationsById.values().stream()
+                        .filter(reservation -> reservation.getLegId().equals(legId))
+                        .toList());
     }
 
-    /** Returns whether {@code other} was a backup or an extension of {@code old}, and does not fit {@code replacement}. */
-    private static boolean isLeftBehind(Reservation other, Reservation old, Reservation replacement) {
-        boolean sameSites = Reservations.hasSites(replacement, Reservations.getLeg(old));
-        if (old.getBackupsList().contains(other.getRequestId())) {
-            return !sameSites
-                    || replacement.getStartS() < old.getStartS()
-                    || replacement.getEndS() > old.getEndS()
-                    || replacement.getMbps() > old.getMbps()
-                    || !Reservations.isDiverse(other, replacement);
+    /** Lists the backups and extensions of the replaced reservation that do not fit {@code replacement}. */
+    private Reservation addLeftBehind(Reservation replacement, List<Reservation> booked) {
+        Reservation replaced = replacedById.get(replacement.getRequestId());
+        if (replaced == null) {
+            return replacement;
         }
-        return old.getExtensionsList().stream()
-                        .anyMatch(extension -> extension.getRequestId().equals(other.getRequestId()))
-                && (!sameSites
-                        || replacement.getEndS() != old.getEndS()
-                        || replacement.getMbps() != old.getMbps()
-                        || !replacement.getPathList().equals(old.getPathList()));
+        Reservation old = initialState.addLists(replaced);
+        Set<String> backupIds = new HashSet<>(old.getBackupsList());
+        Set<String> extensionIds =
+                old.getExtensionsList().stream().map(Extension::getRequestId).collect(Collectors.toSet());
+        boolean sameSites = Reservations.hasSites(replacement, Reservations.getLeg(old));
+        boolean keepsBackups = sameSites
+                && replacement.getStartS() >= old.getStartS()
+                && replacement.getEndS() <= old.getEndS()
+                && replacement.getMbps() <= old.getMbps();
+        boolean keepsExtensions = sameSites
+                && replacement.getEndS() == old.getEndS()
+                && replacement.getMbps() == old.getMbps()
+                && replacement.getPathList().equals(old.getPathList());
+        Reservation.Builder result = replacement.toBuilder().clearLeftBehind();
+        for (Reservation other : booked) {
+            if (backupIds.contains(other.getRequestId())
+                    ? !keepsBackups || !Reservations.isDiverse(other, replacement)
+                    : !keepsExtensions && extensionIds.contains(other.getRequestId())) {
+                result.addLeftBehind(other.getRequestId());
+            }
+        }
+        return result.build();
     }
 }

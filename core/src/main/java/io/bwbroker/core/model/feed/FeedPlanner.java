@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.feed;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,7 +16,9 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +34,12 @@ public final class FeedPlanner {
     private final FeedState state;
     private final long nowS;
     private final Supplier<Boolean> degraded = Suppliers.memoize(this::isDegraded);
+    private final Supplier<Set<String>> sharingBackupIds;
 
     public FeedPlanner(FeedState state, long nowS) {
         this.state = state;
         this.nowS = nowS;
+        this.sharingBackupIds = Suppliers.memoize(() -> state.listSharingBackupIds(nowS));
     }
 
     public FeedState getState() {
@@ -53,26 +59,35 @@ public final class FeedPlanner {
             return new Plan(intent, List.of(), List.of());
         }
         List<Reservation> members = new ArrayList<>();
-        List<Reservation> releases = new ArrayList<>(state.listLive(nowS));
+        Set<String> usedIds = new HashSet<>();
         TreeSet<String> legIds = new TreeSet<>(intent.getBackupsMap().keySet());
         legIds.add("");
+        ListMultimap<String, Reservation> bookedByLegId = Multimaps.index(state.listBooked(), Reservation::getLegId);
         for (String legId : legIds) {
-            for (Part part : divideLeg(intent, legId, revision)) {
-                releases.remove(part.old);
+            for (Part part : divideLeg(intent, bookedByLegId.get(legId), revision)) {
+                if (part.old != null) {
+                    usedIds.add(part.old.getRequestId());
+                }
                 if (!isUnchanged(part, intent, revision)) {
                     members.add(createMember(part, intent, legId, revision));
                 }
             }
         }
-        return new Plan(intent, members, releases);
+        return new Plan(
+                intent,
+                members,
+                state.listLive(nowS).stream()
+                        .filter(live -> !usedIds.contains(live.getRequestId()))
+                        .toList());
     }
 
     /** Returns the reservations that another path would help, primaries first. No path avoids an access link. */
     public List<Reservation> listRerouteCandidates() {
+        boolean separatesLegs = hasGivenUpDiversity();
         return state.listLive(nowS).stream()
                 .filter(reservation -> Reservations.isImpaired(reservation, nowS)
                         ? reservation.getPathList().containsAll(Disruptions.listFailedLinks(reservation, nowS))
-                        : hasGivenUpDiversity() && state.sharesLinks(reservation, nowS))
+                        : separatesLegs && sharingBackupIds.get().contains(reservation.getRequestId()))
                 .toList();
     }
 
@@ -99,11 +114,11 @@ public final class FeedPlanner {
     }
 
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
-    private List<Part> divideLeg(FeedIntent intent, String legId, FeedRevision revision) {
+    private List<Part> divideLeg(FeedIntent intent, List<Reservation> leg, FeedRevision revision) {
         List<Part> parts = new ArrayList<>();
         List<Reservation> unused = new ArrayList<>();
         long coveredUntilS = getPlanStartS(intent);
-        for (Reservation reservation : state.listBooked(legId)) {
+        for (Reservation reservation : leg) {
             long startS = Math.max(coveredUntilS, reservation.getStartS());
             long endS = Math.min(intent.getEndS(), reservation.getEndS());
             if (reservation.getEndS() > nowS && startS < endS) {
@@ -156,14 +171,14 @@ public final class FeedPlanner {
                 && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()))
                 && (Reservations.isPrimary(old)
                         ? path.isEmpty() || path.equals(old.getPathList())
-                        : degraded.get() || !state.sharesLinks(old, nowS));
+                        : degraded.get() || !sharingBackupIds.get().contains(old.getRequestId()));
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
         boolean newBackup = !legId.isEmpty() && !state.getIntent().containsBackups(legId);
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId));
         return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
-                .setIntent(intent)
+                .setIntent(ReducedIntents.reduceIntent(intent, legId))
                 .setMayShareLinks(degraded.get() && !newBackup)
                 .build();
     }
@@ -213,8 +228,7 @@ public final class FeedPlanner {
     private boolean isDegraded() {
         List<Reservation> live = state.listLive(nowS);
         return live.stream().anyMatch(reservation -> Reservations.isImpaired(reservation, nowS))
-                || (hasGivenUpDiversity()
-                        && live.stream().anyMatch(reservation -> state.sharesLinks(reservation, nowS)));
+                || (hasGivenUpDiversity() && !sharingBackupIds.get().isEmpty());
     }
 
     /** Legs that share links by the customer's own choice of paths stay as they are. */

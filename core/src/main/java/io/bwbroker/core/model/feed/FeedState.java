@@ -7,7 +7,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedIntentOrBuilder;
@@ -18,9 +21,11 @@ import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A feed with the present values of its reservations, by leg and start, and what follows from them. */
@@ -211,17 +216,24 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 .toList();
         RangeSet<Long> carriedTime = TreeRangeSet.create();
         RangeSet<Long> protectedTime = TreeRangeSet.create();
+        // A feed can have hundreds of primaries and of backups, but they take few routes.
+        Map<Route, RangeSet<Long>> primaryTimes = new HashMap<>();
+        Map<Route, RangeSet<Long>> backupTimes = new HashMap<>();
         for (Reservation carrier : carriers) {
             RangeSet<Long> workingTime = getWorkingTime(carrier);
             carriedTime.addAll(workingTime);
-            for (Reservation primary : listProtected(carrier, carriers)) {
-                if (Reservations.isDiverse(carrier, primary)) {
-                    getWorkingTime(primary)
-                            .asRanges()
-                            .forEach(range -> protectedTime.addAll(workingTime.subRangeSet(range)));
-                }
-            }
+            (Reservations.isPrimary(carrier) ? primaryTimes : backupTimes)
+                    .computeIfAbsent(Reservations.getRoute(carrier), _ -> TreeRangeSet.create())
+                    .addAll(workingTime);
         }
+        primaryTimes.forEach((primaryRoute, primaryTime) -> {
+            Exclusions exclusions = Exclusions.NONE.withRoute(primaryRoute);
+            backupTimes.forEach((backupRoute, backupTime) -> {
+                if (exclusions.allowsRoute(backupRoute)) {
+                    primaryTime.asRanges().forEach(range -> protectedTime.addAll(backupTime.subRangeSet(range)));
+                }
+            });
+        });
         Range<Long> remaining = Range.closedOpen(
                 Math.max(nowS, getIntent().getStartS()), getIntent().getEndS());
         if (!carriedTime.encloses(remaining)) {
@@ -232,11 +244,58 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                 : Feed.Health.UNPROTECTED;
     }
 
-    /** Returns whether {@code reservation} is a backup that is not diverse from a live primary of the same time. */
-    public boolean sharesLinks(Reservation reservation, long nowS) {
-        return !Reservations.isPrimary(reservation)
-                && listProtected(reservation, listLive(nowS)).stream()
-                        .anyMatch(primary -> !Reservations.isDiverse(reservation, primary));
+    /** Returns the request IDs of the live backups that are not diverse from a live primary of the same time. */
+    public Set<String> listSharingBackupIds(long nowS) {
+        List<Reservation> live = listLive(nowS);
+        Map<Route, RangeSet<Long>> primaryTimes = new HashMap<>();
+        live.stream()
+                .filter(Reservations::isPrimary)
+                .forEach(primary -> primaryTimes
+                        .computeIfAbsent(Reservations.getRoute(primary), _ -> TreeRangeSet.create())
+                        .add(getInterval(primary)));
+        Set<String> requestIds = new HashSet<>();
+        primaryTimes.forEach((primaryRoute, primaryTime) -> {
+            Exclusions exclusions = Exclusions.NONE.withRoute(primaryRoute);
+            live.stream()
+                    .filter(backup -> !Reservations.isPrimary(backup)
+                            && primaryTime.intersects(getInterval(backup))
+                            && !exclusions.allowsRoute(Reservations.getRoute(backup)))
+                    .forEach(backup -> requestIds.add(backup.getRequestId()));
+        });
+        return requestIds;
+    }
+
+    /** Returns {@code reservation} as an answer shows it. Its lists are stored only from its release on, because each new backup would change every part of the primary. */
+    public Reservation addLists(Reservation reservation) {
+        return Reservations.isUnreleased(reservation) ? deriveLists(reservation) : reservation;
+    }
+
+    /** Sets {@code extensions} and {@code backups}. The first reservation of a leg lists all later ones as its extensions, and any other those that name it. */
+    public Reservation deriveLists(Reservation reservation) {
+        String requestId = reservation.getRequestId();
+        String legId = reservation.getLegId();
+        Reservation.Builder result = reservation.toBuilder().clearExtensions().clearBackups();
+        boolean first = true;
+        for (Reservation other : reservations) {
+            if (!Reservations.isUnreleased(other)) {
+                continue;
+            }
+            if (other.getLegId().equals(legId)) {
+                first &= other.getStartS() >= reservation.getStartS();
+                if (other.getRequest().getExtendedRequestId().equals(requestId)
+                        || (first
+                                && other.getStartS() >= reservation.getEndS()
+                                && other.getStartS() <= getIntent().getEndS())) {
+                    result.addExtensions(Extension.newBuilder()
+                            .setRequestId(other.getRequestId())
+                            .setEndS(other.getEndS()));
+                }
+            } else if ((legId.isEmpty() && Reservations.overlap(reservation, other))
+                    || Requests.getEffective(other).getDiverseFrom().equals(requestId)) {
+                result.addBackups(other.getRequestId());
+            }
+        }
+        return result.build();
     }
 
     /** Returns the live reservations that differ from the intent, or repeat time that their leg already has. */
@@ -259,21 +318,14 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
 
     /** Returns the interval of {@code reservation} without its outages. */
     static RangeSet<Long> getWorkingTime(Reservation reservation) {
-        RangeSet<Long> time =
-                TreeRangeSet.create(List.of(Range.closedOpen(reservation.getStartS(), reservation.getEndS())));
+        RangeSet<Long> time = TreeRangeSet.create(List.of(getInterval(reservation)));
         reservation.getDisruptionsList().stream()
                 .filter(outage -> outage.getStartS() < outage.getEndS())
                 .forEach(outage -> time.remove(Range.closedOpen(outage.getStartS(), outage.getEndS())));
         return time;
     }
 
-    /** Returns the primaries among {@code candidates} that run at the same time as {@code backup}. */
-    private static List<Reservation> listProtected(Reservation backup, List<Reservation> candidates) {
-        return Reservations.isPrimary(backup)
-                ? List.of()
-                : candidates.stream()
-                        .filter(candidate ->
-                                Reservations.isPrimary(candidate) && Reservations.overlap(candidate, backup))
-                        .toList();
+    private static Range<Long> getInterval(Reservation reservation) {
+        return Range.closedOpen(reservation.getStartS(), reservation.getEndS());
     }
 }

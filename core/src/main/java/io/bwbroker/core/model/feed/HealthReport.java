@@ -60,9 +60,10 @@ public final class HealthReport {
         return record.setFeed(feed.setReportedHealth(health));
     }
 
-    /** A reroute is due at once. Otherwise the end of an outage or of a gap changes the health, and the end of a disrupted reservation earns the credit. */
+    /** A reroute or a pending release is due at once. Otherwise the end of an outage or of a gap changes the health, and the end of a disrupted reservation earns the credit. */
     private static OptionalLong findDueS(FeedState state, Feed.Health health, long nowS) {
-        if (!new FeedPlanner(state, nowS).listRerouteCandidates().isEmpty()) {
+        if (state.feed().getPendingReleasesCount() > 0
+                || !new FeedPlanner(state, nowS).listRerouteCandidates().isEmpty()) {
             return OptionalLong.of(0);
         }
         return LongStream.concat(

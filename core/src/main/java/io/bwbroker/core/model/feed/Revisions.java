@@ -3,12 +3,14 @@ package io.bwbroker.core.model.feed;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.time.Instant;
 import java.util.Collection;
@@ -136,6 +138,14 @@ public final class Revisions {
                     "backup", "must be true to set backup_source, backup_destination or backup_mbps");
         }
         return intent.build();
+    }
+
+    /** Returns {@code booked} with the labels, price limit and path that {@code revision} sets. */
+    public static Reservation applyTerms(FeedRevision revision, Reservation booked) {
+        ReservationRequest request = applyTerms(revision, Requests.getEffective(booked), booked.getLegId());
+        return request.equals(Requests.getEffective(booked))
+                ? booked
+                : booked.toBuilder().setEffectiveRequest(request).build();
     }
 
     /** Returns {@code request}, which is of the leg {@code legId}, with the labels, price limit and path that {@code revision} sets. */

@@ -2,6 +2,7 @@ package io.bwbroker.node.http.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.ReservationDocuments;
@@ -9,6 +10,8 @@ import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Reservation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Writes one page of a customer's reservations or feeds, in the order of their IDs. */
@@ -17,6 +20,7 @@ public final class ReservationPage implements ChunkSource {
     public static final int MAX_SCANNED_COUNT = 20_000;
 
     private static final int MAX_SCANNED_COUNT_PER_CHUNK = 2_000;
+    private static final int MAX_CACHED_RESERVATION_COUNT = 2_048;
 
     public enum Kind {
         RESERVATIONS,
@@ -29,6 +33,8 @@ public final class ReservationPage implements ChunkSource {
     private final String customer;
     private final ReservationQuery query;
     private final long nowS;
+    private final Map<String, FeedState> feedsById = new HashMap<>();
+    private int cachedReservationCount;
     private String lastRequestId;
     private int scannedCount;
     private int writtenCount;
@@ -78,7 +84,7 @@ public final class ReservationPage implements ChunkSource {
             try {
                 Json.writeObject(json, reservation, (_, _) -> {
                     if (feed == null) {
-                        ReservationDocuments.writeReservation(json, origin, reservation, nowS);
+                        ReservationDocuments.writeReservation(json, origin, addLists(reservation), nowS);
                     } else {
                         FeedDocuments.writeFeed(json, origin, feed, nowS);
                     }
@@ -89,5 +95,22 @@ public final class ReservationPage implements ChunkSource {
         }
         suspended = isChunkFull.getAsBoolean() || scannedCount % MAX_SCANNED_COUNT_PER_CHUNK == 0;
         return !suspended;
+    }
+
+    private Reservation addLists(Reservation reservation) {
+        if (!Reservations.isBooked(reservation)) {
+            return reservation;
+        }
+        FeedState feed = feedsById.get(Reservations.getFeedId(reservation));
+        if (feed == null) {
+            feed = FeedState.load(history.view()::get, reservation);
+            if (cachedReservationCount + feed.reservations().size() > MAX_CACHED_RESERVATION_COUNT) {
+                feedsById.clear();
+                cachedReservationCount = 0;
+            }
+            feedsById.put(Reservations.getFeedId(reservation), feed);
+            cachedReservationCount += feed.reservations().size();
+        }
+        return feed.addLists(reservation);
     }
 }

@@ -1,0 +1,71 @@
+package io.bwbroker.core.origin;
+
+import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.PendingRelease;
+import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stores reservations as {@code RELEASING}, as many as fit one turn of the state thread and one log entry. */
+final class ReleasePage {
+    /** A page ends with the row that reaches this size. */
+    static final int TARGET_BYTES = 512 << 10;
+
+    private final Feeds feeds;
+    private final LeaderLog log;
+    private final List<Reservation> releasing = new ArrayList<>();
+    private long byteCount;
+
+    ReleasePage(Feeds feeds, LeaderLog log) {
+        this.feeds = feeds;
+        this.log = log;
+    }
+
+    boolean isFull() {
+        return releasing.size() >= Sweep.PAGE_SIZE || byteCount >= TARGET_BYTES;
+    }
+
+    /** The caller starts their releases. */
+    List<Reservation> listReleasing() {
+        return releasing;
+    }
+
+    /** Leaves what does not fit as a pending release of the feed in {@code editor}, which the caller stores in the same entry. */
+    void appendReleases(FeedEditor editor, PendingRelease release) {
+        List<String> requestIds = release.getRequestIdsList();
+        int index = 0;
+        for (; index < requestIds.size() && !isFull(); index++) {
+            Reservation booked = feeds.findReservation(editor.getCustomer(), requestIds.get(index));
+            if (booked != null && Reservations.isBooked(booked)) {
+                Reservation row = editor.addFinalLists(beginRelease(booked, release));
+                if (release.getChangesIntent()) {
+                    editor.addRelease(row);
+                } else {
+                    editor.putReservation(row);
+                }
+                log.append(LogRecord.newBuilder().addRelatedReservations(row));
+                releasing.add(row);
+                byteCount += row.getSerializedSize();
+            }
+        }
+        if (index < requestIds.size()) {
+            editor.addPendingRelease(release.toBuilder()
+                    .clearRequestIds()
+                    .addAllRequestIds(requestIds.subList(index, requestIds.size()))
+                    .build());
+        }
+    }
+
+    private Reservation beginRelease(Reservation booked, PendingRelease release) {
+        Reservation.Builder row = Release.begin(log, booked, feeds.getNowS());
+        if (release.hasGroupRelease()) {
+            row.setGroupRelease(
+                    release.getGroupRelease().toBuilder().setCreditMicros(Reservations.sumCreditsMicros(row)));
+        }
+        return row.build();
+    }
+}

@@ -1,0 +1,165 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.Extension;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.check.ClientCall;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Feeds and groups at the documented limits. The simulation fails on any entry or signal that a node could not send. */
+class LargeFeedTest {
+    private final FeedScenario feeds = new FeedScenario(2, true);
+    private final Scenario scenario = feeds.scenario;
+    private int idCount;
+
+    @Test
+    void groupBooksAReservationAndReleasesAFeedWithManyBackups() {
+        feeds.reserve("feed", createRequest());
+        addBackups(255).getValue();
+        long netMicros = feeds.sumLedgersMicros();
+
+        GroupStatus group = putGroup(
+                        Map.of("other", createRequest().build()),
+                        Map.of(
+                                "feed",
+                                FeedRevision.newBuilder().setRelease(true).build()))
+                .getValue();
+
+        assertThat(listUnreleasedIds()).containsExactly("other");
+        assertThat(group.getCostMicros()).isEqualTo(feeds.sumLedgersMicros() - netMicros);
+    }
+
+    @Test
+    void eachPartOfAPrimaryListsHundredsOfBackups() {
+        feeds.reserve("feed", createRequest());
+        List<String> extensionIds = extendFeed(260);
+
+        List<String> backupIds =
+                Lists.transform(addBackups(256).getValue().getReservationsList(), Reservation::getRequestId);
+
+        assertThat(getReservation(extensionIds.getLast()).getBackupsList())
+                .containsExactlyInAnyOrderElementsOf(backupIds);
+        assertThat(getReservation("feed").getExtensionsList())
+                .extracting(Extension::getRequestId)
+                .isEqualTo(extensionIds);
+    }
+
+    @Test
+    void newLeaderFinishesTheReleaseOfALargeFeedWithoutACall() {
+        feeds.reserve("feed", createRequest().putAllLabels(createLabels()));
+        extendFeed(540);
+
+        scenario.client.releaseFeed(scenario.getLeader("d0"), "feed");
+        scenario.federation.getScheduler().runUntil(() -> feeds.listLive(false).size() < 541, 1_000);
+        assertThat(feeds.listLive(false)).hasSizeBetween(1, 540);
+        scenario.crashLeader("d0");
+
+        scenario.finishAndExpect("feed", Reservation.Phase.RELEASED);
+        assertThat(listUnreleasedIds()).isEmpty();
+    }
+
+    @Test
+    void groupReleasesManyFeedsInPages() {
+        Map<String, FeedRevision> revisions = new LinkedHashMap<>();
+        for (int index = 0; index < 100; index++) {
+            feeds.reserve("feed" + index, createRequest());
+            feeds.extend(createId(), "feed" + index);
+            feeds.extend(createId(), "feed" + index);
+            revisions.put(
+                    "feed" + index, FeedRevision.newBuilder().setRelease(true).build());
+        }
+        long netMicros = feeds.sumLedgersMicros();
+
+        ClientCall<GroupStatus> call = startGroup(Map.of(), revisions);
+        scenario.federation.getScheduler().runUntil(() -> countBooked() < 300, 1_000);
+
+        assertThat(countBooked()).isEqualTo(300 - Sweep.PAGE_SIZE);
+        assertThat(feeds.awaitReply(call).getValue().getCostMicros()).isEqualTo(feeds.sumLedgersMicros() - netMicros);
+        assertThat(listUnreleasedIds()).isEmpty();
+    }
+
+    @Test
+    void membersOfAGroupCountTogetherTowardTheSizeOfAFeed() {
+        feeds.reserve("feed", createRequest());
+        IntStream.range(0, 3).forEach(_ -> addBackups(256).getValue());
+
+        assertThat(addBackups(256).getReply()).asString().contains("INVALID", "at most 1024");
+        assertThat(listUnreleasedIds()).hasSize(769);
+        assertThat(addBackups(255).getValue().getReservationsList())
+                .hasSize(255)
+                .allMatch(Reservations::isBooked);
+    }
+
+    static Map<String, String> createLabels() {
+        return IntStream.range(0, 16)
+                .boxed()
+                .collect(Collectors.toMap(index -> "%064d".formatted(index), _ -> "v".repeat(256)));
+    }
+
+    private static ReservationRequest.Builder createRequest() {
+        return FeedScenario.createRequest().setMbps(1);
+    }
+
+    private String createId() {
+        return "%0128d".formatted(idCount++);
+    }
+
+    private List<String> extendFeed(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> feeds.extend(createId(), "feed").getRequestId())
+                .toList();
+    }
+
+    private ClientCall<GroupStatus> addBackups(int count) {
+        ReservationRequest backup =
+                createRequest().setDurationS(30 * 86_400).setDiverseFrom("feed").build();
+        Map<String, ReservationRequest> requests = new LinkedHashMap<>();
+        IntStream.range(0, count).forEach(_ -> requests.put(createId(), backup));
+        return putGroup(requests, Map.of());
+    }
+
+    private ClientCall<GroupStatus> putGroup(
+            Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {
+        return feeds.awaitReply(startGroup(requests, revisions));
+    }
+
+    private ClientCall<GroupStatus> startGroup(
+            Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {
+        String groupId = createId();
+        return scenario.client.callBroker(
+                scenario.getLeader("d0"),
+                "group",
+                (broker, callback) -> broker.reserveGroup(CUSTOMER, groupId, requests, revisions, callback));
+    }
+
+    private Reservation getReservation(String requestId) {
+        return feeds.awaitReply(scenario.client.getReservation(scenario.getLeader("d0"), requestId))
+                .getValue();
+    }
+
+    private long countBooked() {
+        return scenario.getModel("d0").getReservations().values().stream()
+                .filter(Reservations::isBooked)
+                .count();
+    }
+
+    private List<String> listUnreleasedIds() {
+        return scenario.getModel("d0").getReservations().values().stream()
+                .filter(row -> row.getPhase() != Reservation.Phase.RELEASED)
+                .map(Reservation::getRequestId)
+                .toList();
+    }
+}
