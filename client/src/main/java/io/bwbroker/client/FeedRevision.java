@@ -100,6 +100,13 @@ public final class FeedRevision {
         return withField("max_total_micros", maxTotalMicros);
     }
 
+    /** Makes the origin reject this revision with 400 if a customer's call has changed the feed since {@code feed} was read. */
+    public FeedRevision withExpectedFeed(Feed feed) {
+        return withField("expected_changed_by", feed.changedBy())
+                .withField("expected_start", feed.start())
+                .withField("expected_end", feed.end());
+    }
+
     /** In a group, records the revision under {@code revisionId} instead of the group's ID. */
     public FeedRevision withRevisionId(String revisionId) {
         return withField("revision_id", revisionId);

@@ -26,6 +26,9 @@ public final class FeedRequests {
             "max_price_micros",
             "reroute_percent",
             "max_total_micros",
+            "expected_changed_by",
+            "expected_start",
+            "expected_end",
             "release",
             "clear");
 
@@ -73,6 +76,9 @@ public final class FeedRequests {
             case "max_price_micros" -> revision.setMaxPriceMicros(field.getLong());
             case "reroute_percent" -> revision.setReroutePercent(ReservationRequests.getReroutePercent(field));
             case "max_total_micros" -> revision.setMaxTotalMicros(field.getLong());
+            case "expected_changed_by" -> revision.setExpectedChangedBy(field.getString());
+            case "expected_start" -> revision.setExpectedStartS(field.getTimeS());
+            case "expected_end" -> revision.setExpectedEndS(field.getTimeS());
             case "revision_id" -> revision.setRevisionId(field.getString());
             case "release" -> revision.setRelease(field.getBoolean());
             case "clear" -> revision.addAllClearedFields(new TreeSet<>(field.getStrings()));
