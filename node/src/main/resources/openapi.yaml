@@ -1199,6 +1199,12 @@ components:
       properties:
         reservations: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/GroupMember"}}
         revisions: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/GroupRevision"}}
+    MaxCost:
+      type: integer
+      format: int64
+      description: |
+        Limits the charges less the credits of this revision or member, and may be negative. It is not stored with the
+        feed. The members of one feed share the sum of their limits.
     GroupMember:
       type: object
       description: A ReservationRequest with its ID. diverse_from may name another member.
@@ -1214,6 +1220,7 @@ components:
         end: {$ref: "#/components/schemas/RequestTime"}
         path: {type: [array, "null"], items: {type: string}}
         max_price_micros: {type: integer, format: int64}
+        max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
         extends: {type: string}
         diverse_from: {type: string}
         diverse_from_path: {type: [array, "null"], items: {type: string}}
@@ -1296,6 +1303,10 @@ components:
         max_price_micros: {type: integer, format: int64, description: "Limits each reservation, from this revision on."}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         max_total_micros: {type: integer, format: int64, description: "Limits the sum of the totals of this revision's new reservations."}
+        max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
+        expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
+        expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
+        expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
         release: {type: boolean, description: "Releases the feed. It takes no other field."}
         clear:
           type: [array, "null"]
@@ -1325,6 +1336,10 @@ components:
         max_price_micros: {type: integer, format: int64}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         max_total_micros: {type: integer, format: int64}
+        max_cost_micros: {$ref: "#/components/schemas/MaxCost"}
+        expected_changed_by: {type: string, description: "The revision gets 400 if the feed's changed_by differs."}
+        expected_start: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's start."}
+        expected_end: {$ref: "#/components/schemas/RequestTime", description: "The same for the feed's end."}
         release: {type: boolean}
         clear:
           type: [array, "null"]

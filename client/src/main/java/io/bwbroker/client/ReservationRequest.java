@@ -24,7 +24,8 @@ public record ReservationRequest(
         @Nullable String replaces,
         @Nullable Map<String, String> labels,
         @Nullable Boolean alternatives,
-        @Nullable Integer reroutePercent) {
+        @Nullable Integer reroutePercent,
+        @Nullable Long maxCostMicros) {
 
     /** Begins a request between two sites. It needs a {@code duration} or an {@code end}. */
     public static Builder between(String source, String destination, long mbps) {
@@ -65,7 +66,8 @@ public record ReservationRequest(
                 replaces,
                 labels,
                 true,
-                reroutePercent);
+                reroutePercent,
+                maxCostMicros);
     }
 
     /** Each setter takes null for "not set". */
@@ -78,6 +80,7 @@ public record ReservationRequest(
         private @Nullable Instant end;
         private @Nullable List<String> path;
         private @Nullable Long maxPriceMicros;
+        private @Nullable Long maxCostMicros;
         private @Nullable String extendedRequestId;
         private @Nullable String diverseFrom;
         private @Nullable List<String> diverseFromPath;
@@ -166,6 +169,12 @@ public record ReservationRequest(
             return this;
         }
 
+        /** Limits the cost of a group's member. Unlike {@link #maxPriceMicros}, it does not stay with the feed. */
+        public Builder maxCostMicros(@Nullable Long value) {
+            maxCostMicros = value;
+            return this;
+        }
+
         public ReservationRequest build() {
             return new ReservationRequest(
                     source,
@@ -183,7 +192,8 @@ public record ReservationRequest(
                     replaces,
                     labels,
                     null,
-                    reroutePercent);
+                    reroutePercent,
+                    maxCostMicros);
         }
     }
 }

@@ -176,6 +176,13 @@ final class GroupPlan {
             group.addChanges(change.setSuperseded(true));
             return;
         }
+        if (recovered == null && plan.members().isEmpty()) {
+            // No member could carry a refusal.
+            CostLimit limit = CostLimit.ofRevision(coordinator, revision, List.of(), plan.releases());
+            if (limit.computeExcessMicros(List.of()) > 0) {
+                throw new InvalidInputException("max_cost_micros", limit.describeExcess(List.of()));
+            }
+        }
         for (Reservation member : plan.members()) {
             String memberId = createRequestId(feed, member, revisionId);
             members.add(member.toBuilder()

@@ -13,6 +13,7 @@ import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.PlannedLoad;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -212,6 +213,7 @@ final class GroupSetup {
     private final ReplacedLoads replacedLoads;
     private final Diversity diversity;
     private final GroupFirstHops firstHops;
+    private final CostSearch costSearch;
     /** Shared by the members, so the progress of one counts for all. */
     private final Deadline deadline;
 
@@ -229,7 +231,7 @@ final class GroupSetup {
     private int reorderCount;
 
     /** A backup follows its primary, if that is among the members. */
-    GroupSetup(Coordinator coordinator, Transaction transaction, List<String> releasedIds, RequestQueue.Permit permit) {
+    GroupSetup(Coordinator coordinator, Transaction transaction, Group group, RequestQueue.Permit permit) {
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.permit = permit;
@@ -244,7 +246,8 @@ final class GroupSetup {
                 slots.stream().map(slot -> slot.member.reservation).toList();
         this.firstHops = new GroupFirstHops(coordinator, reservations);
         this.replacedLoads = new ReplacedLoads(coordinator, reservations);
-        this.diversity = new Diversity(coordinator.getFeeds(), reservations, releasedIds);
+        this.diversity = new Diversity(coordinator.getFeeds(), reservations, group.getReleasedRequestIdsList());
+        this.costSearch = new CostSearch(coordinator, transaction, group, diversity, permit, deadline, this::advance);
         for (Slot slot : slots) {
             for (Reservation primary : diversity.listPrimaries(slot.member.reservation)) {
                 Slot primarySlot = slots.get(reservations.indexOf(primary));
@@ -278,11 +281,25 @@ final class GroupSetup {
             dryRun = false;
             clearPlan();
         }
-        slots.stream().filter(Slot::isReady).findFirst().ifPresentOrElse(this::startMember, transaction::decide);
+        slots.stream().filter(Slot::isReady).findFirst().ifPresentOrElse(this::startMember, this::decideWithinLimits);
+    }
+
+    private void decideWithinLimits() {
+        if (costSearch.checkVotes()) {
+            transaction.decide();
+        } else {
+            abortHolds();
+            costSearch.start();
+        }
+    }
+
+    void cancel() {
+        costSearch.cancel();
+        abortHolds();
     }
 
     /** Also cancels a pending restart. */
-    void abortHolds() {
+    private void abortHolds() {
         roundCount++;
         voteCount = 0;
         replacedLoads.clearHolds();
@@ -334,8 +351,12 @@ final class GroupSetup {
                     .map(primary -> Objects.requireNonNull(primary.local).attempt())
                     .map(primary -> new Route(primary.getDomainsList(), primary.getLinksList()))
                     .toList();
-            slot.setup = new MemberSetup(
-                    slot, resolver.createRouteSearch(reservation, diversity, primaryRoutes, slot.hasBackup));
+            RouteSearch search = resolver.createRouteSearch(reservation, diversity, primaryRoutes, slot.hasBackup);
+            Route plannedRoute = costSearch.findPlannedRoute(reservation.getRequestId());
+            if (plannedRoute != null) {
+                search.setFirstRoute(plannedRoute);
+            }
+            slot.setup = new MemberSetup(slot, search);
         } catch (InvalidInputException e) {
             transaction.refuseByOrigin(slot.member, Refusal.Reason.NO_ROUTE, "", String.valueOf(e.getMessage()));
             return;

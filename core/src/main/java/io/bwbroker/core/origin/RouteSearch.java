@@ -3,6 +3,7 @@ package io.bwbroker.core.origin;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
+import io.bwbroker.core.model.routing.RouteConstraints;
 import io.bwbroker.core.model.routing.RouteFinder;
 import io.bwbroker.core.model.routing.SearchBudget;
 import io.bwbroker.core.state.DomainState;
@@ -11,6 +12,7 @@ import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,11 @@ final class RouteSearch {
     private final BrokerEnvironment environment;
     private final String destinationDomain;
     private final @Nullable Route fixedRoute;
-    /** The route of the replaced reservation, on which its capacity and its setup fees count. */
-    private final @Nullable Route firstRoute;
+    /** The route of the replaced reservation, on which its capacity and its setup fees count, or a planned one. */
+    private @Nullable Route firstRoute;
+
+    /** What the caller has excluded. Unlike a refusal, it also applies after a fallback. */
+    private final List<Consumer<RouteConstraints>> callerConstraints = new ArrayList<>();
 
     private Exclusions initialExclusions;
     /** What to avoid instead, in turn, once no route that avoids {@code initialExclusions} is left. */
@@ -82,17 +87,45 @@ final class RouteSearch {
         fallbackExclusions = exclusions;
     }
 
+    /** Tries {@code route} first, unless even the last fallback excludes it. */
+    void setFirstRoute(Route route) {
+        firstRoute = route;
+        while (!initialExclusions.allowsRoute(route)
+                && fallbackExclusions.stream().anyMatch(exclusions -> exclusions.allowsRoute(route))) {
+            takeFallback();
+        }
+    }
+
+    void excludeRoute(Route route) {
+        addCallerConstraint(constraints -> constraints.excludeRoute(route));
+    }
+
+    /** Excludes {@code route}, and the routes over parallel links, which have the same prices. */
+    void excludeDomainSequence(Route route) {
+        addCallerConstraint(constraints -> constraints.excludeDomainSequence(route));
+    }
+
+    private void addCallerConstraint(Consumer<RouteConstraints> constraint) {
+        callerConstraints.add(constraint);
+        constraint.accept(getKnowledge().getConstraints());
+    }
+
     /** {@code preferred} breaks ties between routes of equal length. */
     Selection selectRoute(Predicate<Route> preferred) {
         Selection selection = selectAllowedRoute(preferred);
         if (fallbackExclusions.isEmpty() || selection instanceof Candidate) {
             return selection;
         }
+        takeFallback();
+        return selectRoute(preferred);
+    }
+
+    private void takeFallback() {
         initialExclusions = fallbackExclusions.getFirst();
         fallbackExclusions = fallbackExclusions.subList(1, fallbackExclusions.size());
         knowledge = null;
         refusalCount = 0;
-        return selectRoute(preferred);
+        callerConstraints.forEach(constraint -> constraint.accept(getKnowledge().getConstraints()));
     }
 
     private Selection selectAllowedRoute(Predicate<Route> preferred) {
@@ -102,7 +135,8 @@ final class RouteSearch {
         if (firstRoute != null
                 && refusalCount == 0
                 && unreachableBorders.isEmpty()
-                && initialExclusions.allowsRoute(firstRoute)) {
+                && initialExclusions.allowsRoute(firstRoute)
+                && (knowledge == null || knowledge.getConstraints().allowsRoute(firstRoute))) {
             return new Candidate(firstRoute, null);
         }
         if (knowledge == null && !protectable && unreachableBorders.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
@@ -12,7 +11,6 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Disruption;
-import io.bwbroker.proto.FeedChange;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
@@ -200,8 +198,8 @@ final class Transaction {
     void negotiate(RequestQueue.Permit newPermit) {
         permit = newPermit;
         if (group != null) {
-            GroupSetup setup = new GroupSetup(coordinator, this, group.getReleasedRequestIdsList(), newPermit);
-            abortAction = setup::abortHolds;
+            GroupSetup setup = new GroupSetup(coordinator, this, group, newPermit);
+            abortAction = setup::cancel;
             setup.advance();
             return;
         }
@@ -301,9 +299,6 @@ final class Transaction {
                         "the group needs " + byteCount + " bytes in one log entry; split it");
                 return;
             }
-            if (refuseIfAboveTotal(group)) {
-                return;
-            }
             log.appendAtomically(() -> {
                 log.append(LogRecord.newBuilder().setGroup(decided));
                 members.forEach(this::appendDecision);
@@ -316,28 +311,6 @@ final class Transaction {
         } else if (permit != null) {
             permit.release();
         }
-    }
-
-    private boolean refuseIfAboveTotal(Group revisions) {
-        for (FeedChange change : revisions.getChangesList()) {
-            List<Member> revised = members.stream()
-                    .filter(member -> member.reservation.getFeedId().equals(change.getFeedId()))
-                    .toList();
-            long totalMicros = revised.stream()
-                    .mapToLong(member -> getVote(member).accepted.getTotalMicros())
-                    .reduce(0, LongMath::saturatedAdd);
-            if (change.getRevision().hasMaxTotalMicros()
-                    && totalMicros > change.getRevision().getMaxTotalMicros()) {
-                refuseByOrigin(
-                        revised.getFirst(),
-                        Refusal.Reason.PRICE,
-                        "",
-                        "total_micros=" + totalMicros + " exceeds max_total_micros="
-                                + change.getRevision().getMaxTotalMicros());
-                return true;
-            }
-        }
-        return false;
     }
 
     private void appendDecision(Member member) {

@@ -26,6 +26,7 @@ public final class FeedRequests {
             "max_price_micros",
             "reroute_percent",
             "max_total_micros",
+            "max_cost_micros",
             "expected_changed_by",
             "expected_start",
             "expected_end",
@@ -79,6 +80,7 @@ public final class FeedRequests {
             case "expected_changed_by" -> revision.setExpectedChangedBy(field.getString());
             case "expected_start" -> revision.setExpectedStartS(field.getTimeS());
             case "expected_end" -> revision.setExpectedEndS(field.getTimeS());
+            case "max_cost_micros" -> revision.setMaxCostMicros(field.getLong());
             case "revision_id" -> revision.setRevisionId(field.getString());
             case "release" -> revision.setRelease(field.getBoolean());
             case "clear" -> revision.addAllClearedFields(new TreeSet<>(field.getStrings()));

@@ -31,6 +31,8 @@ public final class ReservationRequests {
             "labels",
             "reroute_percent",
             "alternatives");
+    private static final List<String> MEMBER_FIELDS =
+            Stream.concat(FIELDS.stream(), Stream.of("max_cost_micros")).toList();
 
     /** The members by request ID and the revisions by feed ID, in the order of the body. */
     public record GroupRequest(Map<String, ReservationRequest> requests, Map<String, FeedRevision> revisions) {}
@@ -47,7 +49,7 @@ public final class ReservationRequests {
         JsonReader revisions = body.getField("revisions");
         return new GroupRequest(
                 reservations.isPresent() || !revisions.isPresent()
-                        ? parseElements(reservations, "request_id", FIELDS, ReservationRequests::createRequest)
+                        ? parseElements(reservations, "request_id", MEMBER_FIELDS, ReservationRequests::createRequest)
                         : Map.of(),
                 revisions.isPresent()
                         ? parseElements(revisions, "feed_id", FeedRequests.GROUP_FIELDS, FeedRequests::createRevision)
@@ -99,6 +101,7 @@ public final class ReservationRequests {
             case "end" -> request.setEndS(field.getTimeS());
             case "path" -> request.setPath(Path.newBuilder().addAllLinks(field.getStrings()));
             case "max_price_micros" -> request.setMaxPriceMicros(field.getLong());
+            case "max_cost_micros" -> request.setMaxCostMicros(field.getLong());
             case "extends" -> request.setExtendedRequestId(field.getString());
             case "diverse_from" -> request.setDiverseFrom(field.getString());
             case "diverse_from_path" ->

@@ -67,6 +67,7 @@ public final class Revisions {
     public static boolean hasOnlyTerms(FeedRevision revision) {
         FeedRevision fields = revision.toBuilder()
                 .clearMaxTotalMicros()
+                .clearMaxCostMicros()
                 .clearRevisionId()
                 .clearExpectedChangedBy()
                 .clearExpectedStartS()
