@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class NodeEnvironment implements BrokerEnvironment {
     private Directory directory = Directory.getDefaultInstance();
     private @Nullable RaftReplica replica;
     private Runnable configListener = () -> {};
+    private LongSupplier verifiedClock = () -> 0;
     private long domainTimeMs;
     /** The monotonic time at which {@code domainTimeMs} was read. */
     private long domainTimeReadMs = -1;
@@ -56,7 +58,12 @@ final class NodeEnvironment implements BrokerEnvironment {
 
     @Override
     public OptionalLong getMajorityTimeMs() {
-        return replica == null ? OptionalLong.empty() : replica.getMajorityTimeMs();
+        return replica == null ? OptionalLong.empty() : replica.getMajorityTimeMs(verifiedClock.getAsLong());
+    }
+
+    @Override
+    public void setVerifiedClock(LongSupplier clock) {
+        verifiedClock = clock;
     }
 
     @Override

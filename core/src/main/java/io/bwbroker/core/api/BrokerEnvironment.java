@@ -4,6 +4,7 @@ import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Signal;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The clocks, randomness and network of a broker. No method may call back into the broker. */
@@ -13,6 +14,9 @@ public interface BrokerEnvironment {
 
     /** Returns the latest Unix time that a majority of the domain's clocks has reached, if a majority is known. */
     OptionalLong getMajorityTimeMs();
+
+    /** {@code verifiedClock} returns the verified Unix time, which decides between disagreeing clocks while a node is down. */
+    default void setVerifiedClock(LongSupplier verifiedClock) {}
 
     /** Returns this node's own Unix time. */
     long getLocalTimeMs();

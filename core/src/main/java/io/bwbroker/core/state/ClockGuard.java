@@ -49,6 +49,7 @@ public final class ClockGuard {
         long verifiedS = Math.max(
                 header.getVerifiedTimeS(), header.getHorizonS() == 0 ? 0 : header.getHorizonS() + HORIZON_LAG_S);
         offsetMs = (verifiedS == 0 ? environment.getDomainTimeMs() : verifiedS * 1000) - scheduler.getMonotonicMs();
+        environment.setVerifiedClock(this::getVerifiedMs);
         boolean urgent = verifiedS == 0 || isHorizonInTheWay(environment.getDomainTimeMs() / 1000);
         scheduler.schedule(urgent ? 0 : options.horizonIntervalMs(), this::updateLoggedTimes);
     }

@@ -30,6 +30,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     static final int PROTOCOL_VERSION = 1;
     static final long HANDSHAKE_TIMEOUT_MS = 5000;
     private static final int MAX_HELLO_BYTES = 64;
+    private static final long PARTIAL_FRAME_REPORT_INTERVAL_NS = 50_000_000;
 
     private final Connector connector;
     private final Channel channel;
@@ -44,6 +45,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     private boolean established;
     /** Belongs to the I/O thread, like {@code decoder}. */
     private boolean firstFrameDecoded;
+
+    /** Belongs to the I/O thread. */
+    private long partialFrameReportNs = System.nanoTime();
 
     ConnectionHandler(Connector connector, Channel channel, @Nullable PeerEndpoint dialledEndpoint) {
         this.connector = connector;
@@ -114,6 +118,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter implements Tl
     @Override
     public void onData(ByteBuffer data) throws IOException {
         decoder.decode(data);
+        if (firstFrameDecoded
+                && decoder.hasPartialFrame()
+                && System.nanoTime() - partialFrameReportNs >= PARTIAL_FRAME_REPORT_INTERVAL_NS) {
+            partialFrameReportNs = System.nanoTime();
+            PeerEndpoint.Listener listener = Objects.requireNonNull(endpoint).getListener();
+            Objects.requireNonNull(connection).runOnStateThread(() -> runFrameTask(listener::onPartialFrame));
+        }
     }
 
     @Override

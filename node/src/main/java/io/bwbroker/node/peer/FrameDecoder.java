@@ -50,6 +50,10 @@ final class FrameDecoder {
         }
     }
 
+    boolean hasPartialFrame() {
+        return payload != null;
+    }
+
     /** Returns whether {@code target} is complete. */
     private boolean fillArray(byte[] target, ByteBuffer input) {
         int byteCount = Math.min(target.length - filledBytes, input.remaining());

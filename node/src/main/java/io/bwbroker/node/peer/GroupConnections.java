@@ -135,6 +135,13 @@ final class GroupConnections implements GroupTransport {
         }
 
         @Override
+        public void onPartialFrame() {
+            if (listener != null) {
+                listener.onPartialMessage(memberIndex);
+            }
+        }
+
+        @Override
         public void onFrame(PeerConnection connection, FrameType type, byte[] payload) throws ProtocolException {
             if (type != FrameType.GROUP_MESSAGE) {
                 throw new ProtocolException(type + " frame on a connection between members");

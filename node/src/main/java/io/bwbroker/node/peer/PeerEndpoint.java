@@ -19,6 +19,9 @@ final class PeerEndpoint {
 
         void onDisconnected(PeerConnection connection);
 
+        /** Reports that a part of the next frame has arrived. */
+        default void onPartialFrame() {}
+
         /** An {@link IOException} reports a malformed frame and closes the connection. Any other one is fatal. */
         void onFrame(PeerConnection connection, FrameType type, byte[] payload) throws IOException;
 

@@ -12,6 +12,7 @@ import io.bwbroker.raft.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,6 +53,11 @@ final class TestNode extends SimulatedEnvironment implements Replica, Neighbours
             broker.onLeaderObserved(status.term());
         }
         listeners.forEach(listener -> listener.accept(newStatus));
+    }
+
+    @Override
+    public OptionalLong getMajorityTimeMs(long referenceTimeMs) {
+        return getMajorityTimeMs();
     }
 
     @Override

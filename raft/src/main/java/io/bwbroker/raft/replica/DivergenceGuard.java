@@ -61,12 +61,12 @@ final class DivergenceGuard {
         return false;
     }
 
-    /** Call it when {@code sender} names another leader for the current term than this member knows. */
-    void recordReusedTerm(MessageHeader sender) {
+    /** Call it when {@code sender} knows another leader or other entries of {@code term} than this member. */
+    void recordReusedTerm(MessageHeader sender, int term) {
         if (!diverged && sender.leading()) {
             markDiverged(
                     sender,
-                    log.endOffsetForEpoch(sender.term() - 1).offset(),
+                    log.endOffsetForEpoch(term - 1).offset(),
                     applier.getCommittedPosition().offset());
         }
     }

@@ -267,6 +267,9 @@ final class ElectionCoordinator {
         if (granted && isPreVote(request.data()) && (!preVoteSent || isBetterCandidate(senderIndex))) {
             yieldDeadlineMs = clock.milliseconds() + YIELD_MS;
         }
+        if (granted) {
+            links.sendCommitReport(senderIndex);
+        }
         links.sendMessage(senderIndex, new Response(request.correlationId(), response));
     }
 

@@ -191,11 +191,13 @@ final class FileRollbackEvidence implements RollbackEvidence, Closeable {
     }
 
     /** Returns a number that changes whenever the page cache is lost. Only Linux has one. */
-    private static long readBootId() throws IOException {
+    private static long readBootId() {
         Path file = Path.of("/proc/sys/kernel/random/boot_id");
-        return Files.isReadable(file)
-                ? UUID.fromString(Files.readAllLines(file).getFirst()).getMostSignificantBits()
-                : UNKNOWN_BOOT_ID;
+        try {
+            return UUID.fromString(Files.readAllLines(file).getFirst()).getMostSignificantBits();
+        } catch (IOException | RuntimeException unavailable) {
+            return UNKNOWN_BOOT_ID;
+        }
     }
 
     private static Identity readIdentity(Path file) throws IOException {

@@ -11,6 +11,12 @@ sealed interface GroupMessage {
     /** Carries only the header. */
     record Heartbeat() implements GroupMessage {}
 
+    /** Says that a long message of the receiver is still arriving at the sender. */
+    record TransferProgress() implements GroupMessage {}
+
+    /** The last entry that the sender knows to be committed, with {@link TermHistory#findTermChecksum} of its term. */
+    record CommitReport(LogPosition position, long termChecksum) implements GroupMessage {}
+
     /** A request of the Raft library. */
     record Request(int correlationId, ApiMessage data) implements GroupMessage {}
 

@@ -16,6 +16,9 @@ public interface GroupTransport {
 
         void onDisconnected(int memberIndex);
 
+        /** Reports that a part of the next message has arrived. It is called a few times a second at least, while parts arrive. */
+        default void onPartialMessage(int memberIndex) {}
+
         /** {@code message} is a heap buffer that the listener may keep. */
         void onMessage(int memberIndex, ByteBuffer message);
     }

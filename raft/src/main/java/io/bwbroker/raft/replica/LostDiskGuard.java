@@ -102,6 +102,13 @@ final class LostDiskGuard {
         RollbackEvidence.Content content = rollbackEvidence.readContent();
         if (content != null) {
             applier.recordCommit(content.committed());
+            if (evidence == null && updateLocalRecord().compareLog(content.progress()) < 0) {
+                // The files are not a copy that an operator has put there, so the log may be damaged.
+                checkHasPeer("the log ends at offset=" + updateLocalRecord().logOffset()
+                        + ", but the progress file recorded offset="
+                        + content.progress().logOffset()
+                        + "; restore the domain, or delete the progress file to accept the loss");
+            }
             if (updateLocalRecord().isBehind(content.progress())) {
                 evidence = "the disk holds " + updateLocalRecord() + ", but the progress file recorded "
                         + content.progress();

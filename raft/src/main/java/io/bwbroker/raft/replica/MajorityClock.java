@@ -26,12 +26,29 @@ final class MajorityClock {
         offsetsMs[memberIndex] = wallClockMs - clock.getElapsedMs();
     }
 
-    OptionalLong getMajorityTimeMs() {
+    /** See {@link Replica#getMajorityTimeMs}. */
+    OptionalLong getMajorityTimeMs(long referenceTimeMs) {
         long nowMs = clock.readElapsedMs();
         offsetsMs[environment.localIndex()] = environment.wallClockMs().getAsLong() - nowMs;
-        System.arraycopy(offsetsMs, 0, sortedOffsetsMs, 0, offsetsMs.length);
-        Arrays.sort(sortedOffsetsMs);
-        long offsetMs = sortedOffsetsMs[offsetsMs.length - environment.getMajorityCount()];
-        return offsetMs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(nowMs + offsetMs);
+        int knownCount = 0;
+        for (long offsetMs : offsetsMs) {
+            if (offsetMs != UNKNOWN) {
+                sortedOffsetsMs[knownCount++] = offsetMs;
+            }
+        }
+        if (knownCount < environment.getMajorityCount()) {
+            return OptionalLong.empty();
+        }
+        Arrays.sort(sortedOffsetsMs, 0, knownCount);
+        // A clock can be right only if at most a minority is later, and at most a minority earlier.
+        int maxWrongCount = offsetsMs.length - environment.getMajorityCount();
+        long timeMs = nowMs + sortedOffsetsMs[maxWrongCount];
+        for (int index = knownCount - 1 - maxWrongCount; index < maxWrongCount; index++) {
+            long candidateMs = nowMs + sortedOffsetsMs[index];
+            if (Math.abs(candidateMs - referenceTimeMs) < Math.abs(timeMs - referenceTimeMs)) {
+                timeMs = candidateMs;
+            }
+        }
+        return OptionalLong.of(timeMs);
     }
 }

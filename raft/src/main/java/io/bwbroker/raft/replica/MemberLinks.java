@@ -1,5 +1,7 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -16,6 +18,10 @@ final class MemberLinks implements GroupTransport.Listener {
 
         void handleMessage(int senderIndex, MessageHeader header, GroupMessage message);
 
+        CommitReport createCommitReport();
+
+        void handlePartialMessage(int senderIndex);
+
         void handleDisconnect(int memberIndex);
     }
 
@@ -25,6 +31,9 @@ final class MemberLinks implements GroupTransport.Listener {
 
     private static final class Link {
         boolean connected;
+        /** Whether a part of the next message has arrived. */
+        boolean receiving;
+
         long sentCount;
         long lastSendMs;
         long lastReceiveMs;
@@ -53,6 +62,7 @@ final class MemberLinks implements GroupTransport.Listener {
     private final GroupTransport transport;
     private final ReplicaClock clock;
     private final long responseTimeoutMs;
+    private final long progressIntervalMs;
     private final Link[] links;
     private final Queue<Runnable> events = new ArrayDeque<>();
 
@@ -63,6 +73,7 @@ final class MemberLinks implements GroupTransport.Listener {
         this.transport = environment.transport();
         this.clock = clock;
         responseTimeoutMs = options.fetchTimeoutMs() * 3L / 2;
+        progressIntervalMs = options.fetchTimeoutMs() / 5;
         links = new Link[environment.memberCount()];
         Arrays.setAll(links, index -> new Link());
     }
@@ -77,7 +88,7 @@ final class MemberLinks implements GroupTransport.Listener {
         events.add(() -> {
             links[memberIndex].connected = true;
             resetSilenceDeadline(links[memberIndex]);
-            sendMessage(memberIndex, new GroupMessage.Heartbeat());
+            sendCommitReport(memberIndex);
         });
     }
 
@@ -89,6 +100,29 @@ final class MemberLinks implements GroupTransport.Listener {
     @Override
     public void onMessage(int memberIndex, ByteBuffer message) {
         events.add(new MessageEvent(memberIndex, message));
+    }
+
+    @Override
+    public void onPartialMessage(int memberIndex) {
+        events.add(() -> {
+            Link link = links[memberIndex];
+            if (link.connected) {
+                link.receiving = true;
+                resetSilenceDeadline(link);
+                handler.handlePartialMessage(memberIndex);
+                if (clock.getElapsedMs() - link.lastSendMs >= progressIntervalMs) {
+                    sendMessage(memberIndex, new TransferProgress());
+                }
+            }
+        });
+    }
+
+    boolean isReceiving(int memberIndex) {
+        return links[memberIndex].receiving;
+    }
+
+    void sendCommitReport(int memberIndex) {
+        sendMessage(memberIndex, handler.createCommitReport());
     }
 
     boolean hasEvents() {
@@ -179,6 +213,7 @@ final class MemberLinks implements GroupTransport.Listener {
             return;
         }
         link.lastHeader = header;
+        link.receiving = false;
         resetSilenceDeadline(link);
         handler.handleMessage(memberIndex, header, message);
     }
@@ -198,6 +233,7 @@ final class MemberLinks implements GroupTransport.Listener {
         if (link.connected) {
             link.connected = false;
             link.lastHeader = null;
+            link.receiving = false;
             handler.handleDisconnect(memberIndex);
         }
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
@@ -12,6 +13,7 @@ import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
+import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -42,6 +44,8 @@ final class MessageCodec {
     private static final byte LOSS_PROBE_EXTENSION = 3;
     private static final byte LOSS_REPORT_EXTENSION = 4;
     private static final byte TERM_ENDS_EXTENSION = 5;
+    private static final byte TRANSFER_PROGRESS_EXTENSION = 6;
+    private static final byte COMMIT_REPORT_EXTENSION = 7;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 40;
 
@@ -70,6 +74,15 @@ final class MessageCodec {
                         .putInt(report.syncMs())
                         .putInt(report.messageCount())
                         .putInt(report.lossCount());
+            case TransferProgress progress ->
+                header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(TRANSFER_PROGRESS_EXTENSION);
+            case CommitReport report ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(COMMIT_REPORT_EXTENSION)
+                        .putLong(report.position().offset())
+                        .putInt(report.position().term())
+                        .putLong(report.termChecksum());
             case LossProbe probe ->
                 header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(LOSS_PROBE_EXTENSION);
             case LossReport report ->
@@ -141,6 +154,9 @@ final class MessageCodec {
             case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
             case HEALTH_REPORT_EXTENSION ->
                 new HealthReport(decodeBits(input), input.getInt(), input.getInt(), input.getInt());
+            case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress();
+            case COMMIT_REPORT_EXTENSION ->
+                new CommitReport(new LogPosition(input.getLong(), input.getInt()), input.getLong());
             case LOSS_PROBE_EXTENSION -> new LossProbe();
             case LOSS_REPORT_EXTENSION -> new LossReport(input.getInt());
             case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());

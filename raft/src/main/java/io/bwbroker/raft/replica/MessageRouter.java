@@ -3,6 +3,7 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
@@ -10,6 +11,7 @@ import io.bwbroker.raft.replica.GroupMessage.LossReport;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import io.bwbroker.raft.replica.GroupMessage.TermEnds;
+import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import org.apache.kafka.common.message.EndQuorumEpochRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -31,6 +33,7 @@ record MessageRouter(
         UnanimousElection unanimousElection,
         LeadershipTransfer transfer,
         DivergenceGuard divergence,
+        ForkDetector forks,
         HealthMonitor healthMonitor,
         HealthReporter healthReporter,
         LossCounters lossCounters,
@@ -48,7 +51,8 @@ record MessageRouter(
                 quorum.epoch(),
                 quorum.leaderIdOrSentinel(),
                 quorum.isLeader(),
-                guard.getState(),
+                // Like a lost disk, a minority fork must not keep the others from a unanimous election.
+                forks.isMinorityFork() ? DiskState.LOST : guard.getState(),
                 elections.isElectable(),
                 environment.wallClockMs().getAsLong(),
                 engine.getHighWatermark(),
@@ -63,7 +67,7 @@ record MessageRouter(
                 || header.records().get(senderIndex).isBehind(guard.getRecord(senderIndex));
         guard.mergeRecords(senderIndex, header.records());
         if (namesOtherLeaderOfTerm(header)) {
-            divergence.recordReusedTerm(header);
+            divergence.recordReusedTerm(header, header.term());
             return;
         }
         guard.offerResyncOffset(header.resyncOffset());
@@ -98,9 +102,43 @@ record MessageRouter(
             lossCounters.handleProbe(senderIndex);
         } else if (message instanceof LossReport report) {
             lossCounters.handleReport(senderIndex, report);
-        } else if (message instanceof TermEnds termEnds && !divergence.isDiverged()) {
+        } else if (message instanceof TermEnds termEnds) {
+            handleTermEnds(header, termEnds);
+        } else if (message instanceof CommitReport report) {
+            forks.handleReport(senderIndex, report);
+        } else if (message instanceof TransferProgress) {
+            exporter.extendDeadlines(senderIndex);
+            if (quorum.isLeader()
+                    && header.term() == quorum.epoch()
+                    && countsTowardMajority(senderIndex, header.diskState())) {
+                engine.recordFollowerContact(senderIndex);
+            }
+        }
+    }
+
+    /** {@code termEnds} precedes a snapshot, which would replace this member's log. */
+    private void handleTermEnds(MessageHeader leader, TermEnds termEnds) {
+        int committedTerm = forks.createReport().position().term();
+        if (termHistory.isTermReused(committedTerm, termEnds.encoded())) {
+            divergence.recordReusedTerm(leader, committedTerm);
+        }
+        if (!divergence.isDiverged()) {
             termHistory.replaceTermEnds(termEnds.encoded());
         }
+    }
+
+    @Override
+    public CommitReport createCommitReport() {
+        return forks.createReport();
+    }
+
+    @Override
+    public void handlePartialMessage(int senderIndex) {
+        MessageHeader header = links.getLastHeader(senderIndex);
+        if (engine.getFollowedIndex() == senderIndex && header != null && header.leading()) {
+            engine.restartFetchTimeout();
+        }
+        importer.handlePartialMessage(senderIndex);
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.apache.kafka.raft.LogOffsetMetadata;
 import org.apache.kafka.raft.QuorumState;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftResponse;
+import org.apache.kafka.raft.ReplicaKey;
 
 /**
  * Drives the library's client synchronously. No listener is registered with it: {@link EntryApplier} reads committed
@@ -22,6 +23,7 @@ final class RaftEngine {
     private final InlineMessageQueue queue = new InlineMessageQueue();
     private final KafkaRaftClient<byte[]> client;
     private final QuorumState quorum;
+    private final long fetchTimeoutMs;
     private long deadlineMs;
     private int appendedEntryBytes;
 
@@ -32,6 +34,7 @@ final class RaftEngine {
             DurableRaftLog log,
             ElectionStore electionStore) {
         this.clock = clock;
+        fetchTimeoutMs = options.fetchTimeoutMs();
         client = RaftClientFactory.createClient(
                 environment, options, clock, log, electionStore, channel, queue, () -> appendedEntryBytes);
         quorum = RaftClientFactory.getQuorumState(client);
@@ -104,6 +107,17 @@ final class RaftEngine {
     void setFetchTimeout(long timeoutMs) {
         quorum.followerStateOrThrow().overrideFetchTimeout(clock.milliseconds(), timeoutMs);
         deadlineMs = 0;
+    }
+
+    void restartFetchTimeout() {
+        setFetchTimeout(fetchTimeoutMs);
+    }
+
+    /** Counts as a fetch for the check by which this leader resigns without a majority. It acknowledges no entry. */
+    void recordFollowerContact(int memberIndex) {
+        quorum.leaderStateOrThrow()
+                .updateCheckQuorumForFollowingVoter(
+                        ReplicaKey.of(memberIndex, ReplicaKey.NO_DIRECTORY_ID), clock.milliseconds());
     }
 
     /** Makes a resigned leader enter the next term and start a pre-vote, without the election timeout before each step. */

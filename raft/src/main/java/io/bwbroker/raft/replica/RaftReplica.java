@@ -40,6 +40,7 @@ public final class RaftReplica implements Replica {
     private final UnanimousElection unanimousElection;
     private final LeadershipTransfer transfer;
     private final DivergenceGuard divergence;
+    private final ForkDetector forks;
     private final Maintenance maintenance;
     private final StoreExporter exporter;
     private final List<Consumer<Status>> statusListeners = new ArrayList<>();
@@ -82,6 +83,7 @@ public final class RaftReplica implements Replica {
         fetches = new FetchScheduler(environment, options, clock, log, engine, links, applier, termHistory);
         transfer = new LeadershipTransfer(clock, log, engine, applier, guard);
         divergence = new DivergenceGuard(metadata, log, applier);
+        forks = new ForkDetector(environment, log, applier, termHistory);
         LossCounters lossCounters = new LossCounters(environment, clock, links);
         HealthMonitor healthMonitor =
                 new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
@@ -109,6 +111,7 @@ public final class RaftReplica implements Replica {
                 unanimousElection,
                 transfer,
                 divergence,
+                forks,
                 healthMonitor,
                 healthReporter,
                 lossCounters,
@@ -231,10 +234,12 @@ public final class RaftReplica implements Replica {
             }
             if (request.data() instanceof VoteRequestData) {
                 elections.routeVoteRequest(request);
-            } else if (links.isConnected(memberIndex)) {
-                links.sendMessage(memberIndex, new Request(request.correlationId(), request.data()));
-            } else {
+            } else if (!links.isConnected(memberIndex)) {
                 channel.failRequest(memberIndex);
+            } else if (!links.isReceiving(memberIndex) || !channel.repeatsSentFetch(request)) {
+                // The library repeats a fetch after its request timeout, even if the response is arriving.
+                channel.markSent(request);
+                links.sendMessage(memberIndex, new Request(request.correlationId(), request.data()));
             }
         }
     }
@@ -277,7 +282,7 @@ public final class RaftReplica implements Replica {
     }
 
     private boolean isStateUsable() {
-        return applier.isStoreComplete() && !divergence.isDiverged();
+        return applier.isStoreComplete() && !divergence.isDiverged() && !forks.isMinorityFork();
     }
 
     private boolean hasCaughtUpWith(int leaderIndex) {
@@ -314,8 +319,8 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
-    public OptionalLong getMajorityTimeMs() {
-        return majorityClock.getMajorityTimeMs();
+    public OptionalLong getMajorityTimeMs(long referenceTimeMs) {
+        return majorityClock.getMajorityTimeMs(referenceTimeMs);
     }
 
     @Override

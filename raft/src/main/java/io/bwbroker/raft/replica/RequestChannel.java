@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -24,6 +25,9 @@ final class RequestChannel implements NetworkChannel {
 
     private final Map<Integer, PendingRequest> pendingByMember = new HashMap<>();
     private final Queue<RaftRequest.Outbound> unsentRequests = new ArrayDeque<>();
+    /** The last fetch that was written to each member's connection, until it is answered or has failed. */
+    private final Map<Integer, RaftRequest.Outbound> sentFetches = new HashMap<>();
+
     private int nextCorrelationId;
 
     boolean hasUnsentRequest() {
@@ -39,12 +43,33 @@ final class RequestChannel implements NetworkChannel {
         return pending == null ? null : pending.request;
     }
 
-    /** Passes {@code data} to the library, unless a later request has replaced {@code correlationId}. */
+    void markSent(RaftRequest.Outbound request) {
+        if (request.data() instanceof FetchRequestData) {
+            sentFetches.put(request.destination().id(), request);
+        }
+    }
+
+    /** Returns whether the response to an unanswered fetch will answer {@code request} too. */
+    boolean repeatsSentFetch(RaftRequest.Outbound request) {
+        RaftRequest.Outbound sent = sentFetches.get(request.destination().id());
+        return sent != null && sent.data().equals(request.data());
+    }
+
+    /** Passes {@code data} to the library, unless a different request has replaced {@code correlationId}. */
     void completeRequest(int memberIndex, int correlationId, ApiMessage data) {
         PendingRequest pending = pendingByMember.get(memberIndex);
-        if (pending != null && pending.request.correlationId() == correlationId) {
+        RaftRequest.Outbound sent = sentFetches.get(memberIndex);
+        boolean answersSentFetch = sent != null && sent.correlationId() == correlationId;
+        boolean answersPending = pending != null
+                && (pending.request.correlationId() == correlationId
+                        || (answersSentFetch && repeatsSentFetch(pending.request)));
+        if (answersSentFetch || answersPending) {
+            sentFetches.remove(memberIndex);
+        }
+        if (pending != null && answersPending) {
             pendingByMember.remove(memberIndex);
-            pending.response.complete(new RaftResponse.Inbound(correlationId, data, pending.request.destination()));
+            pending.response.complete(
+                    new RaftResponse.Inbound(pending.request.correlationId(), data, pending.request.destination()));
         }
     }
 

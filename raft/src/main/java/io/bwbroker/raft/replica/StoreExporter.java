@@ -71,6 +71,13 @@ final class StoreExporter {
                 environment.runOnWorker(() -> export.snapshot.readChunk(fromKey, options.transferChunkBytes()));
     }
 
+    void extendDeadlines(int memberIndex) {
+        exports.stream()
+                .filter(export -> export.memberIndex == memberIndex)
+                .forEach(export -> export.deadlineMs =
+                        Math.max(export.deadlineMs, clock.getElapsedMs() + 2L * options.fetchTimeoutMs()));
+    }
+
     boolean isExporting() {
         return !exports.isEmpty();
     }

@@ -21,6 +21,9 @@ final class StoreImporter {
     private static final long RETRY_DELAY_MS = 100;
     private static final long CHUNK_TIMEOUT_MS = 30_000;
 
+    /** Short, because the message that is arriving need not be the chunk. */
+    private static final long PARTIAL_CHUNK_TIMEOUT_MS = 1_000;
+
     private static final class Transfer {
         final long id;
         final int sourceIndex;
@@ -82,6 +85,13 @@ final class StoreImporter {
         if (transfer != null && transfer.id == chunk.transferId() && transfer.sourceIndex == senderIndex) {
             transfer.receivedChunk = chunk;
             transfer.finalPosition = chunk.last() ? chunk.position() : null;
+        }
+    }
+
+    void handlePartialMessage(int senderIndex) {
+        if (transfer != null && transfer.sourceIndex == senderIndex) {
+            transfer.chunkDeadlineMs =
+                    Math.max(transfer.chunkDeadlineMs, clock.milliseconds() + PARTIAL_CHUNK_TIMEOUT_MS);
         }
     }
 

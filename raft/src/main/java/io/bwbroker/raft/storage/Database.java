@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -366,7 +368,7 @@ final class Database implements AutoCloseable {
     private RuntimeException convertException(RocksDBException exception) {
         String message = "store failed: directory=" + directory + ": " + exception.getMessage();
         Status status = exception.getStatus();
-        if (UNSUPPORTED_FORMAT.matcher(message).find()) {
+        if (UNSUPPORTED_FORMAT.matcher(message).find() && wasOpenedByOtherVersion()) {
             return new UnsupportedFormatException(message + "; a later release may have written it");
         }
         // RocksDB reports a missing file as an I/O error, and a missing CURRENT file as an invalid argument.
@@ -374,6 +376,21 @@ final class Database implements AutoCloseable {
         return missingFile || (status != null && status.getCode() == Status.Code.Corruption)
                 ? new CorruptDataException(message, exception)
                 : new UncheckedIOException(message, new IOException(exception));
+    }
+
+    /** A damaged footer looks like a later format. RocksDB names its version in an options file whenever it has opened a database. */
+    private boolean wasOpenedByOtherVersion() {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "OPTIONS-*")) {
+            for (Path file : files) {
+                if (!Files.readString(file, StandardCharsets.ISO_8859_1)
+                        .contains("rocksdb_version=" + RocksDB.rocksdbVersion() + "\n")) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     /** Discards what was written since the last flush. */

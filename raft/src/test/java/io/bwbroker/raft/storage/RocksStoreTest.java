@@ -220,7 +220,7 @@ class RocksStoreTest {
 
     /** A table file ends with its format version, 4 bytes in little-endian order, and a magic number of 8 bytes. */
     @Test
-    void tableFileOfALaterFormatIsNotReportedAsCorruption() throws IOException {
+    void tableFileOfALaterFormatIsCorruptionUnlessALaterVersionHasOpenedIt() throws IOException {
         createStore();
         Path tableFile;
         try (Stream<Path> paths = Files.walk(directory)) {
@@ -232,6 +232,9 @@ class RocksStoreTest {
         assertThat(content[content.length - 12]).isEqualTo((byte) 7);
         content[content.length - 12] = 99;
         Files.write(tableFile, content);
+        assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+
+        Files.writeString(tableFile.resolveSibling("OPTIONS-999999"), "rocksdb_version=99.0.0\n");
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(UnsupportedFormatException.class)
                 .hasMessageContaining("format_version");

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are virtual time, so they do not depend on the machine. */
@@ -214,6 +215,16 @@ class FailoverTest {
         assertMajorityClockOffset(fixture, hourMs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, -1", "3, 1", "4, -1", "4, 1", "5, -1", "5, 1"})
+    void majorityTimeIgnoresOneWrongClockWhileAMemberIsDown(int memberCount, int offsetHours) {
+        GroupFixture fixture = new GroupFixture(memberCount, 1, ReplicaOptions.DEFAULT);
+        fixture.group.setClockOffset(1, TimeUnit.HOURS.toMillis(offsetHours));
+        IntStream.range(1, memberCount).forEach(fixture.group::startMember);
+
+        assertMajorityClockOffset(fixture, 0);
+    }
+
     private static void assertMajorityClockOffset(GroupFixture fixture, long expectedOffsetMs) {
         fixture.scheduler.runFor(1100);
         long expectedMs = SimulatedGroup.START_TIME_MS + fixture.scheduler.getMonotonicMs() + expectedOffsetMs;
@@ -221,7 +232,7 @@ class FailoverTest {
                 .forEach(index -> assertThat(fixture.group
                                 .getProcess(index)
                                 .getReplica()
-                                .getMajorityTimeMs()
+                                .getMajorityTimeMs(SimulatedGroup.START_TIME_MS)
                                 .orElseThrow())
                         .isBetween(expectedMs - 5, expectedMs + 5));
     }
@@ -231,6 +242,7 @@ class FailoverTest {
         GroupFixture fixture = new GroupFixture(3, 1, ReplicaOptions.DEFAULT);
         fixture.group.startMember(0);
         fixture.scheduler.runFor(1000);
-        assertThat(fixture.group.getProcess(0).getReplica().getMajorityTimeMs()).isEmpty();
+        assertThat(fixture.group.getProcess(0).getReplica().getMajorityTimeMs(SimulatedGroup.START_TIME_MS))
+                .isEmpty();
     }
 }

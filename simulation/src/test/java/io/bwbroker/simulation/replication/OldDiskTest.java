@@ -1,9 +1,11 @@
 package io.bwbroker.simulation.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bwbroker.raft.replica.Replica.Role;
 import io.bwbroker.raft.replica.ReplicaOptions;
+import io.bwbroker.raft.storage.CorruptDataException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -173,6 +175,63 @@ class OldDiskTest {
         process.execute(() -> process.getReplica().transferLeadership(importer));
         fixture.awaitRole(importer, Role.LEADER);
         assertFormerLeaderKeeps(batches, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void memberKeepsCommittedEntriesOfAReusedTermThatItsLeaderHasDeleted(long seed) {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(3, seed, GroupFixture.SMALL_CHECKPOINTS);
+        group.crashMember(leader);
+        fixture.commitEntries(5);
+        group.startMember(leader);
+        fixture.awaitConvergence();
+        List<SimulatedDisk.Batch> batches = rollBackFollowers(backups);
+        fixture.commitEntries(400);
+
+        assertFormerLeaderKeeps(batches, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "3, 2", "4, 3", "5, 4"})
+    void lateMemberOfALaterTermDoesNotDeposeRevertedMajority(int memberCount, long seed) {
+        Map<Integer, SimulatedDisk> backups = copyFollowers(memberCount, seed, ReplicaOptions.DEFAULT);
+        for (int count = 0; count < 4; count++) {
+            group.crashMember(group.findLeader());
+            fixture.commitEntries(5);
+            group.startAll();
+            fixture.awaitConvergence();
+        }
+        List<SimulatedDisk.Batch> batches = rollBackFollowers(backups);
+        fixture.commitEntries(20);
+        fixture.scheduler.runFor(1000);
+
+        assertFormerLeaderKeeps(batches, 0);
+        group.startMember(leader);
+        fixture.scheduler.runFor(1000);
+        fixture.commitEntries(20);
+    }
+
+    @Test
+    void singleMemberWhoseLogIsBehindItsProgressFileDoesNotStart() {
+        fixture = GroupFixture.startGroup(1, 1);
+        SimulatedDisk shorter = fixture.group.copyDisk(0);
+        fixture.commitEntries(1);
+        fixture.group.replaceContent(0, shorter);
+
+        assertThatThrownBy(fixture.group::startAll)
+                .isInstanceOf(CorruptDataException.class)
+                .hasMessageContaining("progress file");
+    }
+
+    @Test
+    void historyOfManyTermsFitsInTheMetadata() {
+        fixture = GroupFixture.startGroup(3, 1, GroupFixture.SMALL_CHECKPOINTS);
+        for (int count = 0; count < 130; count++) {
+            fixture.group.crashMember(fixture.group.findLeader());
+            fixture.group.startAll();
+            fixture.commitEntries(20);
+        }
+        fixture.awaitConvergence();
     }
 
     private Map<Integer, SimulatedDisk> copyFollowers(int memberCount, long seed, ReplicaOptions options) {

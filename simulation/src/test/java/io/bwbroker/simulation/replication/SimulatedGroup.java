@@ -258,4 +258,8 @@ public final class SimulatedGroup<M extends StateMachine> {
     void setRoundTripMs(long roundTripMs) {
         network.setRoundTripMs(roundTripMs);
     }
+
+    void setBandwidthKbps(long kbps) {
+        network.setBandwidthKbps(kbps);
+    }
 }

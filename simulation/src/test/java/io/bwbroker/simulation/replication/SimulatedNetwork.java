@@ -13,6 +13,7 @@ import java.util.Random;
 final class SimulatedNetwork {
     private static final long RETRY_NANOS = 100_000_000;
     private static final long RETRANSMIT_NANOS = 200_000_000;
+    private static final int TLS_RECORD_BYTES = 16 << 10;
     private static final long DELAYED_ACK_MS = 40;
     private static final long MIN_LATENCY_NANOS = 50_000;
     private static final long MAX_LATENCY_NANOS = 400_000;
@@ -26,6 +27,7 @@ final class SimulatedNetwork {
     private final long[][] retransmitCounts;
     private long messageCount;
     private long roundTripMs;
+    private long nanosPerByte;
 
     SimulatedNetwork(int memberCount, Scheduler scheduler, Random random) {
         this.scheduler = scheduler;
@@ -60,6 +62,11 @@ final class SimulatedNetwork {
     /** Adds {@code value} to the round trip between any two members. */
     void setRoundTripMs(long value) {
         roundTripMs = value;
+    }
+
+    /** Limits each direction of each connection. */
+    void setBandwidthKbps(long kbps) {
+        nanosPerByte = 8_000_000 / kbps;
     }
 
     long getRoundTripMs() {
@@ -145,6 +152,12 @@ final class SimulatedNetwork {
                 messageCount++;
                 ByteBuffer copy =
                         ByteBuffer.allocate(message.remaining()).put(message).flip();
+                int remainingBytes = copy.remaining();
+                for (; nanosPerByte > 0 && remainingBytes > TLS_RECORD_BYTES; remainingBytes -= TLS_RECORD_BYTES) {
+                    socket.addBusyTime(TLS_RECORD_BYTES);
+                    socket.transmit(socket.peer::receivePart);
+                }
+                socket.addBusyTime(remainingBytes);
                 socket.transmit(() -> socket.peer.receive(copy));
             }
         }
@@ -167,6 +180,8 @@ final class SimulatedNetwork {
         Socket peer;
         /** A lost message delays the later ones too. */
         long retransmitTimeNanos;
+
+        long busyUntilNanos;
 
         Socket(Endpoint owner, int peerIndex) {
             this.owner = owner;
@@ -202,6 +217,16 @@ final class SimulatedNetwork {
             }
         }
 
+        void receivePart() {
+            if (isOpen()) {
+                owner.process.execute(() -> owner.listener.onPartialMessage(peerIndex));
+            }
+        }
+
+        void addBusyTime(int byteCount) {
+            busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + byteCount * nanosPerByte;
+        }
+
         void transmit(Runnable delivery) {
             inTransit.add(delivery);
             int ownerIndex = owner.process.getIndex();
@@ -213,7 +238,7 @@ final class SimulatedNetwork {
                     retransmitTimeNanos = scheduler.getNowNanos() + RETRANSMIT_NANOS;
                 }
             }
-            long stallNanos = Math.max(0, retransmitTimeNanos - scheduler.getNowNanos());
+            long stallNanos = Math.max(0, Math.max(retransmitTimeNanos, busyUntilNanos) - scheduler.getNowNanos());
             scheduler.scheduleTask(
                     stallNanos + roundTripMs * 500_000 + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS),
                     this::deliverNext);

@@ -3,11 +3,8 @@ package io.bwbroker.simulation.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,7 +16,7 @@ class SkewedSnapshotTest {
     private static final int[] MAX_SKEWS_MS = {5, 100, 700, 2000};
 
     private Random random;
-    private boolean snapshotsSpanElection;
+
     private GroupFixture fixture;
     private SimulatedGroup<HistoryStateMachine> group;
 
@@ -66,10 +63,7 @@ class SkewedSnapshotTest {
         }
         fixture.waitUntil("a member has led", () -> !fixture.history.termsWithLeader.isEmpty());
         fixture.scheduler.runFor(5000);
-        // A late member with a better log deposes that leader, and neither side discards its committed entries.
-        if (snapshotsSpanElection && group.findLeader() < 0 && hasForked()) {
-            return;
-        }
+
         fixture.waitUntil("a member leads", () -> group.findLeader() >= 0);
         HistoryStateMachine leader = group.getStateMachine(group.findLeader());
         int expectedCount = leader.getAppliedCount() + 100;
@@ -96,7 +90,6 @@ class SkewedSnapshotTest {
             if (random.nextInt(8) == 0 && group.findLeader() >= 0) {
                 group.crashMember(group.findLeader());
                 group.startAll();
-                snapshotsSpanElection = true;
             }
             fixture.scheduler.runFor(random.nextInt(maxSkewMs));
         }
@@ -104,25 +97,6 @@ class SkewedSnapshotTest {
         IntStream.range(0, memberCount).forEach(group::crashMember);
         fixture.history.rollBack(appliedCount);
         return snapshots;
-    }
-
-    /** Returns whether two members have applied different entries at one offset. */
-    private boolean hasForked() {
-        Map<Long, byte[]> batchesByOffset = new HashMap<>();
-        for (int index = 0; index < group.getMemberCount(); index++) {
-            SimulatedDisk disk = group.getDisk(index);
-            long appliedOffset =
-                    group.getProcess(index).getReplica().getStatistics().appliedOffset();
-            for (long offset = disk.getLogStartOffset(); offset < appliedOffset; offset++) {
-                byte[] batch = disk.batches
-                        .get((int) (offset - disk.getLogStartOffset()))
-                        .bytes();
-                if (!Arrays.equals(batchesByOffset.computeIfAbsent(offset, _ -> batch), batch)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     private List<Integer> shuffleMembers() {
