@@ -5,13 +5,13 @@ import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,23 +27,20 @@ final class Diversity {
     private final Feeds feeds;
     private final List<Reservation> members;
 
-    /** The request IDs of the reservations that the transaction releases or replaces, and that no member must avoid. */
+    /** The request IDs of the reservations that the transaction releases or replaces. */
     private final Set<String> endingIds;
 
     /** Each feed is loaded once, rather than for each member. */
     private final Map<String, List<Reservation>> bookedByFeedId = new HashMap<>();
+
+    private final Map<String, Reservation> lastVersionsById = new HashMap<>();
 
     /** {@code releasedIds} are the request IDs of the reservations that the transaction releases without a replacement. */
     Diversity(Feeds feeds, List<Reservation> members, List<String> releasedIds) {
         this.feeds = feeds;
         this.members = members;
         this.endingIds = new HashSet<>(releasedIds);
-        for (Reservation member : members) {
-            ReservationRequest request = member.getRequest();
-            if (request.hasReplaces() && !request.getReplaces().equals(request.getDiverseFrom())) {
-                endingIds.add(request.getReplaces());
-            }
-        }
+        members.forEach(member -> endingIds.add(member.getRequest().getReplaces()));
     }
 
     List<Reservation> getMembers() {
@@ -71,10 +68,7 @@ final class Diversity {
                 .forEach(stored -> candidatesByFeedId.put(Reservations.getFeedId(stored), listBooked(stored)));
         List<Reservation> candidates = new ArrayList<>();
         candidatesByFeedId.values().forEach(candidates::addAll);
-        if (named != null
-                && member.getRequest().hasDiverseFrom()
-                && Reservations.wasConfirmed(named)
-                && named.getReplacedBy().isEmpty()) {
+        if (named != null && member.getRequest().hasDiverseFrom() && Reservations.wasConfirmed(named)) {
             candidates.add(named);
         }
         // A customer's own replacement on a fixed path goes ahead, and leaves the backups behind.
@@ -82,7 +76,10 @@ final class Diversity {
                 member.hasIntent() || !Requests.getEffective(member).hasPath();
         return candidates.stream()
                 .filter(other -> protects(member, named, other) || (avoidsBackups && isBackupOf(other, member)))
-                .filter(other -> !endingIds.contains(other.getRequestId()))
+                .filter(other -> !endingIds.contains(other.getRequestId())
+                        || (member.getRequest().hasDiverseFrom()
+                                && other.equals(named)
+                                && member.getRequest().getReplaces().equals(other.getRequestId())))
                 .map(Reservations::getRoute)
                 .distinct()
                 .toList();
@@ -132,7 +129,22 @@ final class Diversity {
         return members.stream()
                 .filter(sibling -> sibling.getRequestId().equals(requestId) && !sibling.equals(member))
                 .findFirst()
-                .orElseGet(() -> feeds.findReservation(member.getCustomer(), requestId));
+                .orElseGet(() -> member.getRequest().hasDiverseFrom()
+                        ? lastVersionsById.computeIfAbsent(
+                                requestId, _ -> findLastVersion(member.getCustomer(), requestId))
+                        : feeds.findReservation(member.getCustomer(), requestId));
+    }
+
+    /** Follows the replacements of {@code requestId}, also to one that is released. */
+    private @Nullable Reservation findLastVersion(String customer, String requestId) {
+        Reservation last = feeds.findReservation(customer, requestId);
+        if (last != null && !last.getReplacedBy().isEmpty()) {
+            last = Objects.requireNonNullElse(feeds.getFeed(last).findPresentVersion(last), last);
+        }
+        for (Reservation next = last; next != null; next = feeds.findReservation(customer, next.getReplacedBy())) {
+            last = next;
+        }
+        return last;
     }
 
     private static boolean protects(Reservation member, @Nullable Reservation named, Reservation other) {

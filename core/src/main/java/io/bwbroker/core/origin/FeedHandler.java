@@ -111,7 +111,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
             if (customers.awaitOtherChange(customer, feed.feed().getFeedId(), call, retry)) {
                 return;
             }
-            if (!feed.feed().getReleased()) {
+            if (!feed.feed().getReleased() || !feed.feed().getDeleted()) {
                 coordinator.applyChanges(Group.newBuilder()
                         .setCustomer(customer)
                         .addAllReleasedRequestIds(Lists.transform(feed.listBooked(), Reservation::getRequestId))

@@ -23,7 +23,8 @@ final class GroupSize {
     private static final int MAX_OTHER_FEED_BYTES = 3 << 19;
 
     /** The rest of the entry is for earlier records, one {@link ReleasePage}, and what the negotiation adds to the members. */
-    private static final int MAX_CONFIRMATION_BYTES = LeaderLog.MAX_ENTRY_BYTES - LeaderLog.MAX_ATOMIC_BYTES;
+    private static final int MAX_CONFIRMATION_BYTES =
+            LeaderLog.MAX_ENTRY_BYTES - 2 * ReleasePage.TARGET_BYTES - LeaderLog.MAX_ATOMIC_BYTES / 2;
 
     /** Bounds the tags, serial and times of an outage. */
     private static final int OUTAGE_FIXED_BYTES = 32;
@@ -50,10 +51,11 @@ final class GroupSize {
     /** Checks the entry that confirms {@code group}. {@code feedsById} has the stored feeds that it changes. */
     static void checkConfirmation(
             Feeds feeds, Group group, List<Reservation> members, Map<String, FeedState> feedsById) {
-        // Each change is also stored as the revision of its feed, and a member may start a feed with its labels.
         long memberBytes =
-                2 * members.stream().mapToLong(Reservation::getSerializedSize).sum();
-        checkBytes(memberBytes, LeaderLog.MAX_ATOMIC_BYTES);
+                members.stream().mapToLong(Reservation::getSerializedSize).sum();
+        // The decision repeats each member in its receipt.
+        checkBytes(2 * memberBytes, LeaderLog.MAX_ATOMIC_BYTES);
+        // Each change is also stored as the revision of its feed.
         long byteCount = memberBytes + 2L * group.getSerializedSize();
         for (FeedState feed : feedsById.values()) {
             byteCount += feed.feed().getSerializedSize();

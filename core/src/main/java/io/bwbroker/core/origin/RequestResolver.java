@@ -23,6 +23,7 @@ import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationOrBuilder;
 import io.bwbroker.proto.ReservationRequest;
@@ -108,11 +109,15 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                         // The request only avoids the path of a reservation that has ended, and starts a feed of its
                         // own.
                         assigned.setFeedId(backup.getRequestId()).clearLegId();
-                    } else if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
-                        assigned.setLegId(legId);
+                    } else {
+                        inheritLabels(assigned, feed.feed().getLabelsMap());
+                        if (joinedLegs.add(List.of(assigned.getFeedId(), legId))) {
+                            assigned.setLegId(legId);
+                        }
                     }
                 } else if (!lacksFeed(sibling)) {
                     assigned.setFeedId(Reservations.getFeedId(sibling));
+                    inheritLabels(assigned, Requests.getEffective(sibling).getLabelsMap());
                 }
                 membersById.put(backup.getRequestId(), assigned.build());
             }
@@ -167,16 +172,28 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                                 .filter(member -> !member.getRequest().hasReplaces())
                                 .count()
                         - plan.releases().size());
-        for (Reservation member : plan.members()) {
-            checkSites(member.getSource(), member.getDestination());
-            createRouteSearch(member);
+        List<Reservation> members = new ArrayList<>();
+        for (Reservation planned : plan.members()) {
+            checkSites(planned.getSource(), planned.getDestination());
+            Reservation.Builder member = planned.toBuilder().setArrivalMs(nowMs);
+            if (!(revision.hasPath() && Reservations.isPrimary(planned))
+                    && !hasPathTo(planned.getEffectiveRequest(), planned.getDestination())) {
+                member.getEffectiveRequestBuilder().clearPath();
+            }
+            members.add(member.build());
+            createRouteSearch(members.getLast());
         }
-        return new FeedPlanner.Plan(
-                intent,
-                plan.members().stream()
-                        .map(member -> member.toBuilder().setArrivalMs(nowMs).build())
-                        .toList(),
-                plan.releases());
+        return new FeedPlanner.Plan(intent, members, plan.releases());
+    }
+
+    /** Returns whether {@code request} has a fixed path that ends in the domain of the site {@code destination}. */
+    private boolean hasPathTo(ReservationRequest request, String destination) {
+        return request.hasPath()
+                && findFirstRoute(
+                                request.getPath().getLinksList(),
+                                getSiteDomain("destination", destination),
+                                Exclusions.NONE)
+                        != null;
     }
 
     /** Returns whether the undecided {@code reservation} must take its path. Otherwise that is only the route to try first. */
@@ -197,10 +214,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         String destinationDomain = getSiteDomain("destination", reservation.getDestination());
         Exclusions exclusions = Exclusions.NONE;
         if (request.hasDiverseFromPath()) {
-            exclusions = exclusions.withRoute(topology.resolveRoute(
-                    "diverse_from_path",
-                    state.getDomainId(),
-                    request.getDiverseFromPath().getLinksList()));
+            List<String> links = request.getDiverseFromPath().getLinksList();
+            exclusions = reservation.getRequest().hasDiverseFromPath()
+                    ? exclusions.withRoute(topology.resolveRoute("diverse_from_path", state.getDomainId(), links))
+                    : topology.createExclusions(state.getDomainId(), links);
         }
         Route fixedRoute = null;
         Route firstRoute = null;
@@ -322,6 +339,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 || (isReleasedWithoutReplacement(base) && !Reservations.isSettled(base))) {
             throw createReleasedError("extends", base);
         }
+        if (feed.getIntent().getEndS() <= reservation.getArrivalMs() / 1000) {
+            // Extra time that was released while it ran has delivered the time until then.
+            startS = Math.max(startS, feed.getIntent().getEndS());
+        }
         FeedLeg leg = FeedState.getLeg(feed.getIntent(), base.getLegId());
         reservation
                 .setFeedId(feed.feed().getFeedId())
@@ -333,10 +354,12 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         setInterval(reservation, request, startS);
         reservation.setMayShareLinks(!Reservations.hasSites(last, leg)
                 || !listFailedLinks(last, reservation).isEmpty());
-        Map<String, String> labels =
-                Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap();
-        if (request.getLabelsCount() == 0 && !labels.isEmpty()) {
-            reservation.setEffectiveRequest(request.toBuilder().putAllLabels(labels));
+        inheritLabels(
+                reservation,
+                Requests.getEffective(Reservations.isBooked(base) ? base : last).getLabelsMap());
+        if (!reservation.getMayShareLinks() && Requests.getEffective(last).hasPath()) {
+            reservation.setEffectiveRequest(Requests.getEffective(reservation.build()).toBuilder()
+                    .setPath(Path.newBuilder().addAllLinks(last.getPathList())));
         }
     }
 
@@ -347,7 +370,11 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             throw createReleasedError("replaces", named);
         }
         feeds.checkIndexed();
-        Reservation old = Objects.requireNonNullElse(feeds.getFeed(named).findPresentVersion(named), named);
+        FeedState feed = feeds.getFeed(named);
+        if (feed.feed().getReleased() && feed.feed().getDeleted()) {
+            throw createReleasedError("replaces", feed);
+        }
+        Reservation old = Objects.requireNonNullElse(feed.findPresentVersion(named), named);
         ReservationRequest request =
                 sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation
@@ -358,9 +385,9 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 .setSource(request.hasSource() ? request.getSource() : old.getSource())
                 .setDestination(request.hasDestination() ? request.getDestination() : old.getDestination())
                 .setMbps(request.hasMbps() ? request.getMbps() : old.getMbps());
-        boolean sameSites = reservation.getSource().equals(old.getSource())
-                && reservation.getDestination().equals(old.getDestination());
-        ReservationRequest effective = Requests.inheritConstraints(request, Requests.getEffective(old), sameSites);
+        ReservationRequest terms = Requests.getEffective(old);
+        ReservationRequest effective =
+                Requests.inheritConstraints(request, terms, hasPathTo(terms, reservation.getDestination()));
         reservation
                 .setEffectiveRequest(effective)
                 .addAllPath(effective.getPath().getLinksList());
@@ -375,6 +402,12 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         if (reservation.getStartS() >= old.getStartS() && reservation.getStartS() < old.getEndS()) {
             // The old reservation has delivered the time until now, and stays charged for it.
             reservation.setStartS(Math.max(reservation.getStartS(), nowS));
+        }
+    }
+
+    private static void inheritLabels(Reservation.Builder reservation, Map<String, String> labels) {
+        if (reservation.getRequest().getLabelsCount() == 0 && !labels.isEmpty()) {
+            reservation.setEffectiveRequest(reservation.getRequest().toBuilder().putAllLabels(labels));
         }
     }
 

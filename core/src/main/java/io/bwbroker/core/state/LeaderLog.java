@@ -38,7 +38,7 @@ public final class LeaderLog {
     public static final int MAX_ENTRY_BYTES = 8 << 20;
 
     /** For the members of one transaction. */
-    public static final int MAX_ATOMIC_BYTES = 3 << 20;
+    public static final int MAX_ATOMIC_BYTES = 9 << 19;
 
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
     private static final long MAX_BACKLOG_BYTES = 8 << 20;

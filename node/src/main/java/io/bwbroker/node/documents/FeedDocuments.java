@@ -36,7 +36,8 @@ public final class FeedDocuments {
         }
         Reservation primary = state.findLast("");
         if (primary != null && Requests.getEffective(primary).hasPath()) {
-            Json.writeStrings(json, "path", primary.getPathList());
+            Json.writeStrings(
+                    json, "path", Requests.getEffective(primary).getPath().getLinksList());
         }
         if (feed.hasMaxPriceMicros()) {
             json.writeNumberField("max_price_micros", feed.getMaxPriceMicros());

@@ -88,9 +88,6 @@ final class FeedChecker {
         verify(
                 member.getPhase() == Reservation.Phase.RELEASED
                         || member.getPhase() == Reservation.Phase.REFUSED
-                        // A replacement of a released reservation is recorded, and then refused.
-                        || (member.getPhase() == Reservation.Phase.UNDECIDED
-                                && member.getRequest().hasReplaces())
                         || !deletedIds.contains(Reservations.getFeedId(member)),
                 "the DELETE of its feed got 200, but this is booked: %s",
                 member);
@@ -124,18 +121,22 @@ final class FeedChecker {
         // A leg without any time in the feed's interval continues at the feed's end or at its own, and overlaps
         // nothing.
         boolean legLeftBehind = legEndS == 0;
+        long lastEndS = legEndS;
         verify(
                 legLeftBehind
                         ? List.of(feedEndS, parts.getLast().getEndS()).contains(extension.getStartS())
                                 && parts.stream().noneMatch(part -> Reservations.overlap(part, extension))
-                        : extension.getStartS() == legEndS,
+                        : extension.getStartS()
+                                == (feedEndS <= extension.getArrivalMs() / 1000
+                                        ? Math.max(legEndS, feedEndS)
+                                        : legEndS),
                 "%s does not start at the end of %s",
                 extension,
                 parts);
         verify(
                 Reservations.hasSites(extension, leg)
                         && parts.stream()
-                                .filter(part -> legLeftBehind || part.getEndS() == extension.getStartS())
+                                .filter(part -> legLeftBehind || part.getEndS() == lastEndS)
                                 .anyMatch(last -> extension.getMbps()
                                                 == (Reservations.isPrimary(last) ? leg.getMbps() : last.getMbps())
                                         && (hasOutage(last, extension.getStartS(), extension.getEndS())

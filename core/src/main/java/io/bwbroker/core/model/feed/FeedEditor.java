@@ -1,6 +1,8 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
@@ -90,12 +92,8 @@ public final class FeedEditor {
             } else if (Reservations.isCommitting(member)) {
                 applyLegIntent(member);
             }
-        } else if (!Reservations.isPrimary(member)) {
-            addBackup(member, old == null ? member : old);
-        } else if (old != null) {
-            replacePrimary(old, member);
         } else {
-            fitInterval(member);
+            applyRequest(member, old);
         }
         feed.setChangedMs(Math.max(feed.getChangedMs(), member.getArrivalMs()));
         if (old != null && !member.hasIntent()) {
@@ -149,12 +147,14 @@ public final class FeedEditor {
             feed.setReleased(true);
         } else if (!Reservations.isTerminated(released)) {
             List<Reservation> remaining = state.listBooked(released.getLegId());
-            if (remaining.isEmpty()) {
-                intent.removeBackups(released.getLegId());
-            } else if (Reservations.isPrimary(released)) {
+            if (Reservations.isPrimary(released)) {
                 shrinkInterval(
                         released,
                         remaining.stream().filter(state::overlapsInterval).toList());
+            } else if (remaining.stream()
+                    .allMatch(other -> other.getEndS() <= released.getReleasedAtS()
+                            && released.getReleasedAtS() < released.getEndS())) {
+                intent.removeBackups(released.getLegId());
             }
         }
         return this;
@@ -203,6 +203,10 @@ public final class FeedEditor {
     public FeedEditor applyChange(FeedChange change, String groupId, long arrivalMs) {
         FeedRevision revision = change.getRevision();
         intent.clear().mergeFrom(change.getIntent());
+        if (initialState.feed().getChangedMs() >= arrivalMs
+                && !initialState.getIntent().equals(change.getIntent())) {
+            keepConcurrentReleases(arrivalMs);
+        }
         feed.setChangedMs(Math.max(feed.getChangedMs(), arrivalMs));
         feed.setReleased(revision.getRelease()
                 || (feed.getReleased() && getState().listBooked().isEmpty()));
@@ -261,6 +265,63 @@ public final class FeedEditor {
         }
     }
 
+    /** Derives the intent from the customer's own extension, replacement or backup {@code member}. */
+    private void applyRequest(Reservation member, @Nullable Reservation old) {
+        long startS = intent.getStartS();
+        long endS = intent.getEndS();
+        long arrivalS = member.getArrivalMs() / 1000;
+        List<Reservation> others = getLegState(member.getLegId()).listBooked().stream()
+                .filter(other -> !other.equals(member))
+                .toList();
+        Reservation earlier = old == null
+                ? null
+                : Iterables.find(
+                        others,
+                        other -> other.getStartS() < Math.min(old.getStartS(), endS)
+                                && other.getEndS() > Math.max(arrivalS, startS),
+                        null);
+        if (!Reservations.isPrimary(member)) {
+            addBackup(member, old == null ? member : old);
+        } else if (old != null && earlier == null) {
+            replacePrimary(old, member);
+        } else {
+            // A change of the extra time must not move or resize what precedes it.
+            fitInterval(earlier == null ? member : earlier);
+        }
+        if (member.getStartS() <= endS && member.getEndS() > startS) {
+            // Time that the leg lacked before, as after a termination, is not time that this request gives up.
+            Range<Long> oldRun = old == null ? null : findRun(old, others);
+            if (oldRun == null || oldRun.lowerEndpoint() > Math.max(arrivalS, startS)) {
+                intent.setStartS(Math.min(intent.getStartS(), startS));
+            }
+            if (oldRun == null || oldRun.upperEndpoint() < endS) {
+                intent.setEndS(Math.max(intent.getEndS(), endS));
+            }
+        }
+    }
+
+    /** A release does not wait for a decided revision, which has planned its intent before. */
+    private void keepConcurrentReleases(long arrivalMs) {
+        FeedIntent present = initialState.getIntent();
+        List<Reservation> live = getState().listLive(initialState.feed().getChangedMs() / 1000);
+        Set<String> liveLegIds = live.stream().map(Reservation::getLegId).collect(Collectors.toSet());
+        for (String legId : List.copyOf(intent.getBackupsMap().keySet())) {
+            if (!present.containsBackups(legId) && !liveLegIds.contains(legId)) {
+                intent.removeBackups(legId);
+            }
+        }
+        List<Reservation> primaries =
+                live.stream().filter(Reservations::isPrimary).toList();
+        long startS = primaries.stream().mapToLong(Reservation::getStartS).reduce(present.getStartS(), Math::min);
+        long endS = primaries.stream().mapToLong(Reservation::getEndS).reduce(present.getEndS(), Math::max);
+        if (startS < intent.getEndS() && endS > intent.getStartS()) {
+            intent.setEndS(Math.min(intent.getEndS(), endS));
+            if (startS > arrivalMs / 1000) {
+                intent.setStartS(Math.max(intent.getStartS(), startS));
+            }
+        }
+    }
+
     /** A backup keeps each value that the customer has set differently from the primary. {@code old} is {@code backup} if it replaces none. */
     private void addBackup(Reservation backup, Reservation old) {
         boolean isNew = !intent.containsBackups(backup.getLegId());
@@ -313,32 +374,52 @@ public final class FeedEditor {
         return Maps.filterKeys(labels, name -> name.startsWith(RESERVED_LABEL_PREFIX));
     }
 
-    /** Sets the interval to the gapless run of reservations that contains {@code member}. A feed that is on air keeps its start. */
-    private void fitInterval(Reservation member) {
+    /** Returns the gapless run of time that {@code member} forms with {@code leg}, which is ordered by start. */
+    private static Range<Long> findRun(Reservation member, List<Reservation> leg) {
         long startS = member.getStartS();
         long endS = member.getEndS();
-        List<Reservation> leg = getLegState(member.getLegId()).listBooked();
         for (Reservation other : leg) {
             endS = other.getStartS() <= endS ? Math.max(endS, other.getEndS()) : endS;
         }
         for (Reservation other : leg.reversed()) {
             startS = other.getEndS() >= startS ? Math.min(startS, other.getStartS()) : startS;
         }
+        return Range.closedOpen(startS, endS);
+    }
+
+    /** Sets the interval to the gapless run of reservations that contains {@code member}. A feed that is on air keeps its start. */
+    private void fitInterval(Reservation member) {
+        Range<Long> run = findRun(member, getLegState(member.getLegId()).listBooked());
+        long startS = run.lowerEndpoint();
+        long endS = run.upperEndpoint();
         boolean continues = startS >= intent.getStartS()
                 && startS <= intent.getEndS()
                 && (member.getRequest().hasExtendedRequestId() || startS <= member.getArrivalMs() / 1000);
         intent.setStartS(continues ? intent.getStartS() : startS).setEndS(endS);
     }
 
+    /** Removes only the side of the interval that {@code released} has carried, and keeps the time that it has delivered. */
     private void shrinkInterval(Reservation released, List<Reservation> remaining) {
-        if (!remaining.isEmpty()) {
+        long endS;
+        if (remaining.isEmpty()) {
+            // A carrier has terminated the other parts. One that began at its arrival has only taken over from another.
+            if (released.getEndS() < intent.getEndS()
+                    || released.getStartS() <= Math.max(intent.getStartS(), released.getArrivalMs() / 1000)) {
+                return;
+            }
+            endS = released.getStartS();
+        } else {
             if (released.getStartS() < remaining.getFirst().getStartS()) {
                 intent.setStartS(
                         Math.max(intent.getStartS(), remaining.getFirst().getStartS()));
             }
-            intent.setEndS(Math.min(
-                    intent.getEndS(),
-                    remaining.stream().mapToLong(Reservation::getEndS).max().orElseThrow()));
+            endS = remaining.stream().mapToLong(Reservation::getEndS).max().orElseThrow();
+        }
+        if (released.getEndS() > endS && released.getStartS() < intent.getEndS()) {
+            long deliveredEndS = released.getStartS() < released.getReleasedAtS()
+                    ? Math.min(released.getReleasedAtS(), released.getEndS())
+                    : endS;
+            intent.setEndS(Math.min(intent.getEndS(), Math.max(endS, deliveredEndS)));
         }
     }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the difference between a feed's intent and its reservations into the members and releases of a transaction. See docs/feeds.md. */
 public final class FeedPlanner {
-    /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. */
+    /** {@code members} are undecided, and lack their request ID and arrival time. The path of each is the route to try first. An inherited fixed path may lead to another domain. */
     public record Plan(FeedIntent intent, List<Reservation> members, List<Reservation> releases) {}
 
     /** The part {@code [startS, endS)} of a leg, and the reservation that carries it or that it replaces. */
@@ -97,7 +97,9 @@ public final class FeedPlanner {
         ReservationRequest terms = Requests.getEffective(old);
         long bookedMicros = old.hasBookedMicros() ? old.getBookedMicros() : old.getTotalMicros();
         long spentMicros = old.getSpentMicros() + old.getTotalMicros() - creditMicros;
-        long limitMicros = Requests.hasCustomerPriceLimit(terms) ? terms.getMaxPriceMicros() : bookedMicros;
+        long limitMicros = Requests.hasCustomerPriceLimit(terms)
+                ? terms.getMaxPriceMicros()
+                : Math.max(bookedMicros, feed.getMaxPriceMicros());
         if (feed.hasReroutePercent()) {
             limitMicros = bookedMicros + LongMath.saturatedMultiply(bookedMicros, feed.getReroutePercent()) / 100;
         }
@@ -177,6 +179,9 @@ public final class FeedPlanner {
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
         boolean newBackup = !legId.isEmpty() && !state.getIntent().containsBackups(legId);
         Reservation.Builder member = createReservation(part, legId, FeedState.getLeg(intent, legId));
+        if (state.feed().hasMaxPriceMicros() && !member.getEffectiveRequest().hasMaxPriceMicros()) {
+            member.getEffectiveRequestBuilder().setMaxPriceMicros(state.feed().getMaxPriceMicros());
+        }
         return member.setEffectiveRequest(Revisions.applyTerms(revision, member.getEffectiveRequest(), legId))
                 .setIntent(ReducedIntents.reduceIntent(intent, legId))
                 .setMayShareLinks(degraded.get() && !newBackup)
@@ -208,11 +213,8 @@ public final class FeedPlanner {
         Reservation template = part.old != null ? part.old : state.findLast(legId);
         if (template == null) {
             request.putAllLabels(feed.getLabelsMap());
-            if (feed.hasMaxPriceMicros()) {
-                request.setMaxPriceMicros(feed.getMaxPriceMicros());
-            }
         } else {
-            boolean keepsPath = Reservations.hasSites(template, leg) && !Reservations.isDisrupted(template);
+            boolean keepsPath = !Reservations.isDisrupted(template);
             request =
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();

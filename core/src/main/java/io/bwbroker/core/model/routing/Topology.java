@@ -114,6 +114,18 @@ public final class Topology {
         return new Route(domains, List.copyOf(linkIds));
     }
 
+    /** Returns what a route that is diverse from the path {@code linkIds} must avoid, also if some of those links no longer exist. */
+    public Exclusions createExclusions(String origin, List<String> linkIds) {
+        Exclusions exclusions = Exclusions.NONE.withLinks(linkIds);
+        for (String linkId : linkIds.subList(0, Math.max(0, linkIds.size() - 1))) {
+            OwnedLink owned = links.get(linkId);
+            for (String domainId : owned == null ? List.<String>of() : List.of(owned.link.getA(), owned.link.getB())) {
+                exclusions = domainId.equals(origin) ? exclusions : exclusions.withDomain(domainId);
+            }
+        }
+        return exclusions;
+    }
+
     int findIndex(String domainId) {
         return domainIndexes.getOrDefault(domainId, -1);
     }

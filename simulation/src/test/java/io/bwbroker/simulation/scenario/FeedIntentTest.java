@@ -1,0 +1,240 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
+import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Refusal;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.ClientCall;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a call that names a time, backup, path, price limit or label changes it. */
+class FeedIntentTest {
+    private static final long END_S = START_S + 3_600;
+
+    private final FeedScenario feeds = new FeedScenario(2, true);
+    private final Scenario scenario = feeds.scenario;
+
+    @Test
+    void deleteOfAFeedWithoutReservationsRejectsLaterBackups() {
+        feeds.reserve("feed", createRequest());
+        scenario.release("feed");
+        deleteFeed();
+
+        assertInvalid(scenario.reserve("backup", createRequest().setDiverseFrom("feed")));
+    }
+
+    @Test
+    void deleteOfARevisedFeedRejectsLaterReplacements() {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+        deleteFeed();
+
+        assertInvalid(scenario.reserve("new", createReplacement("feed")));
+    }
+
+    @Test
+    void releaseOfABackupSurvivesARevisionThatIsCommitting() {
+        reserveWithBackup();
+
+        releaseDuringRevision("feed:backup", FeedRevision.newBuilder().setMbps(2_000));
+
+        assertThat(feeds.getFeed().getIntent().getBackupsMap()).isEmpty();
+        assertThat(feeds.getFeed().getIntent().getPrimary().getMbps()).isEqualTo(2_000);
+    }
+
+    @Test
+    void releaseOfExtraTimeSurvivesARevisionThatIsCommitting() {
+        feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+
+        releaseDuringRevision(
+                "extra", FeedRevision.newBuilder().setStartS(START_S - 600).setEndS(END_S + 1_800));
+
+        assertInterval(START_S - 600, END_S);
+    }
+
+    @Test
+    void releaseOfAllThatRemainsOfABackupRemovesIt() {
+        feeds.reserve("feed", createRequest().clearStartS().setDurationS(10));
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+        scenario.runForMs(15_000);
+
+        scenario.release("feed:backup:r1");
+
+        assertThat(feeds.getFeed().getIntent().getBackupsMap()).isEmpty();
+    }
+
+    @Test
+    void replacementLeavesThePathOfTheRevisedReservationThatItNames() {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+        List<String> oldPath = feeds.listLive(false).getFirst().getPathList();
+
+        assertThat(feeds.reserve("moved", createReplacement("feed").setDiverseFrom("feed"))
+                        .getPathList())
+                .doesNotContainAnyElementsOf(oldPath);
+    }
+
+    @Test
+    void requestAvoidsThePathOfARevisedAndTerminatedReservation() {
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.revise(FeedRevision.newBuilder().setMbps(2_000));
+        feeds.terminateReservation("a", "feed:r0");
+
+        assertThat(scenario.reserve(
+                                "again", createRequest().setDiverseFrom("feed").setPath(createPath("a")))
+                        .getValue()
+                        .getRefusal()
+                        .getReason())
+                .isEqualTo(Refusal.Reason.NO_ROUTE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeOfThePrimaryKeepsTerminatedExtraTime(boolean replaces) {
+        reserveWithBackup();
+        feeds.revise(FeedRevision.newBuilder().setExtendS(3_600));
+        feeds.terminateReservation("z", "feed:r1");
+
+        if (replaces) {
+            feeds.reserve("new", createReplacement("feed").setMbps(2_000));
+        } else {
+            feeds.extend("new", "feed");
+        }
+
+        assertInterval(START_S, END_S + 3_600);
+    }
+
+    @Test
+    void shortBackupKeepsTheIntervalOfATerminatedPrimary() {
+        reserveWithBackup();
+        feeds.terminateReservation("z", "feed");
+
+        feeds.reserve("short", createRequest().setDurationS(600).setDiverseFrom("feed:backup"));
+
+        assertInterval(START_S, END_S);
+    }
+
+    @Test
+    void releaseOfExtraTimeShortensAFeedWhoseFirstPartIsTerminated() {
+        reserveWithBackup();
+        feeds.revise(FeedRevision.newBuilder().setExtendS(1_800));
+        feeds.terminateReservation("z", "feed");
+
+        scenario.release("feed:r1");
+
+        assertInterval(START_S, END_S);
+    }
+
+    @Test
+    void deliveredPartOfReleasedExtraTimeIsNotBoughtAgain() {
+        feeds.reserve("feed", createRequest().clearStartS().setDurationS(10));
+        feeds.extend("extra", "feed");
+        scenario.runForMs(30_000);
+
+        long releasedAtS = scenario.release("extra").getValue().getReleasedAtS();
+
+        assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(releasedAtS);
+        assertThat(feeds.extend("again", "feed").getStartS()).isEqualTo(releasedAtS);
+    }
+
+    @Test
+    void replacementOfExtraTimeLeavesTheMatchAlone() {
+        Reservation match = feeds.reserve("feed", createRequest());
+        feeds.extend("extra", "feed");
+
+        feeds.reserve("later", createReplacement("extra").setStartS(END_S + 300).setMbps(2_000));
+        feeds.revise(FeedRevision.newBuilder().setExtendS(600));
+
+        assertThat(feeds.listLive(false).getFirst()).isEqualTo(match);
+    }
+
+    @Test
+    void priceLimitOfTheFeedAppliesAfterAnExtension() {
+        long totalMicros = feeds.reserve("feed", createRequest()).getTotalMicros();
+        feeds.revise(FeedRevision.newBuilder().setMaxPriceMicros(totalMicros));
+        feeds.extend("extra", "feed");
+
+        assertRefused(FeedRevision.newBuilder().setExtendS(7_200), Refusal.Reason.PRICE);
+    }
+
+    @Test
+    void fixedPathAppliesAfterAnExtensionAndAChangeOfSites() {
+        feeds.reserve("feed", createRequest().setPath(createPath("a")));
+        feeds.extend("extra", "feed");
+        feeds.revise(FeedRevision.newBuilder().setDestination(FeedScenario.OTHER_SITE));
+        feeds.reserve(
+                "full",
+                createRequest()
+                        .setPath(createPath("a"))
+                        .setStartS(END_S + 1_800)
+                        .setMbps(Scenario.CAPACITY_MBPS));
+
+        assertRefused(FeedRevision.newBuilder().setExtendS(600), Refusal.Reason.CAPACITY);
+    }
+
+    @Test
+    void backupInheritsTheLabelsOfItsFeed() {
+        feeds.reserve("feed", createRequest().putLabels("match", "final"));
+
+        Reservation backup = feeds.reserve("backup", createRequest().setDiverseFrom("feed"));
+
+        assertThat(Requests.getEffective(backup).getLabelsMap()).isEqualTo(Map.of("match", "final"));
+    }
+
+    private void reserveWithBackup() {
+        feeds.reserve("feed", createRequest());
+        feeds.revise(FeedRevision.newBuilder().setBackup(true).setBackupMbps(500));
+    }
+
+    private void releaseDuringRevision(String requestId, FeedRevision.Builder revision) {
+        scenario.dropTypes(Signal.Type.COMMITTED);
+        ClientCall<GroupStatus> call = feeds.startRevision("slow", revision.build());
+        scenario.runUntilSettled();
+        assertThat(scenario.release(requestId).getValue().getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+        scenario.dropTypes();
+        assertThat(feeds.awaitReply(call).getValue().getFeedsCount()).isOne();
+    }
+
+    private void deleteFeed() {
+        feeds.awaitReply(scenario.client.releaseFeed(scenario.getLeader("d0"), "feed"))
+                .getValue();
+    }
+
+    private void assertInterval(long expectedStartS, long expectedEndS) {
+        assertThat(feeds.getFeed().getIntent())
+                .returns(expectedStartS, FeedIntent::getStartS)
+                .returns(expectedEndS, FeedIntent::getEndS);
+    }
+
+    private void assertRefused(FeedRevision.Builder revision, Refusal.Reason expectedReason) {
+        assertThat(feeds.tryRevision(revision).getReservations(0).getRefusal().getReason())
+                .isEqualTo(expectedReason);
+    }
+
+    private static void assertInvalid(ClientCall<?> call) {
+        assertThat(call.getReply()).asString().contains("INVALID", "was released");
+    }
+
+    private static ReservationRequest.Builder createReplacement(String requestId) {
+        return ReservationRequest.newBuilder().setReplaces(requestId);
+    }
+
+    private static Path.Builder createPath(String carrierId) {
+        return Path.newBuilder().addLinks(carrierId).addLinks(carrierId + "z");
+    }
+}
