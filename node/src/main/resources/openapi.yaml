@@ -1403,6 +1403,10 @@ components:
           type: object
           additionalProperties: {type: integer, format: int64}
           description: "Each domain's credit, once releasing."
+        released_at_by_domain:
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Time"}
+          description: "The billing time of each domain's credit that differs from released_at."
         feed_id: {type: string}
         role: {$ref: "#/components/schemas/Role"}
         released_at: {$ref: "#/components/schemas/Time", description: "Present once released."}
@@ -1729,6 +1733,9 @@ components:
         billing_time:
           $ref: "#/components/schemas/Time"
           description: "Assigns the billing period. This domain's time of release."
+        downstream_billing_time:
+          $ref: "#/components/schemas/Time"
+          description: "The billing_time of downstream_micros in the downstream domain, if it differs."
     ResumeRequest:
       type: object
       additionalProperties: false

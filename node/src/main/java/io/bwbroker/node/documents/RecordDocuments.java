@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.bwbroker.core.api.DomainView.CalendarStep;
 import io.bwbroker.core.api.DomainView.HoldStatus;
 import io.bwbroker.core.api.DomainView.LinkLoad;
+import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Decision;
@@ -58,6 +59,9 @@ public final class RecordDocuments {
 
     public static void writeCredit(JsonGenerator json, LedgerEntry credit) throws IOException {
         writeLedgerEntry(json, credit, "payee");
+        if (Billing.getDownstreamBillingTimeS(credit) != credit.getBillingTimeS()) {
+            Json.writeTime(json, "downstream_billing_time", Billing.getDownstreamBillingTimeS(credit));
+        }
     }
 
     static String getDecisionName(boolean admitted) {

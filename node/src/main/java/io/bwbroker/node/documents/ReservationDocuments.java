@@ -83,6 +83,7 @@ public final class ReservationDocuments {
         }
         if (reservation.getPhase() == Phase.RELEASED) {
             Json.writeTime(json, "released_at", reservation.getReleasedAtS());
+            writeReleaseTimes(json, reservation);
         }
         Json.writeUnlessEmpty(json, "extends", reservation.getRequest().getExtendedRequestId());
         ReservationRequest request = Requests.getEffective(reservation);
@@ -212,6 +213,18 @@ public final class ReservationDocuments {
             json.writeNumberField(credit.getKey(), credit.getValue());
         }
         json.writeEndObject();
+    }
+
+    private static void writeReleaseTimes(JsonGenerator json, Reservation reservation) throws IOException {
+        List<Hop> hops =
+                reservation.getHopsList().stream().filter(Hop::hasReleasedAtS).toList();
+        if (!hops.isEmpty()) {
+            json.writeObjectFieldStart("released_at_by_domain");
+            for (Hop hop : hops) {
+                Json.writeTime(json, hop.getDomain(), hop.getReleasedAtS());
+            }
+            json.writeEndObject();
+        }
     }
 
     private static void writeNegotiation(JsonGenerator json, Reservation reservation) throws IOException {
