@@ -29,6 +29,12 @@ CREATE TABLE IF NOT EXISTS allocation (
     phase TEXT NOT NULL DEFAULT 'waiting' CHECK (phase IN ('waiting', 'starting', 'started')));
 PRAGMA user_version = 1;
 """
+# An event does not name what a reservation replaces. So a freed allocation stays while the start of any allocation of the
+# same ORIGIN/CUSTOMER/ has failed. The rtrim removes the request ID.
+AWAITS_REPLACEMENT = """
+end_s = 0 AND EXISTS (SELECT 1 FROM allocation AS other WHERE other.phase = 'starting' AND other.end_s > ?
+    AND instr(other.reservation_id, rtrim(allocation.reservation_id, replace(allocation.reservation_id, '/', ''))) = 1)
+"""
 
 
 class Broker:
@@ -133,7 +139,7 @@ def run_due_commands(database, command, lead_s):
         commit_change("UPDATE allocation SET phase = 'starting' WHERE reservation_id = ?", allocation[0])
         if run_command(command, "start", allocation):
             commit_change("UPDATE allocation SET phase = 'started' WHERE reservation_id = ?", allocation[0])
-    for allocation in select_allocations("end_s <= ?", now_s):
+    for allocation in select_allocations(f"end_s <= ? AND NOT ({AWAITS_REPLACEMENT})", now_s, now_s):
         if run_command(command, "end", allocation):
             commit_change("DELETE FROM allocation WHERE reservation_id = ?", allocation[0])
 

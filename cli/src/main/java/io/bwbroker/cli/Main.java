@@ -87,8 +87,35 @@ public final class Main {
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Main::executeChecked)
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Fails if an argument or the output is damaged. Neither the JVM's decoding nor a {@code PrintWriter} throws for that. */
+    private static int executeChecked(CommandLine.ParseResult parsed) {
+        CommandLine command = parsed.asCommandLineList().getLast();
+        for (String argument : parsed.originalArgs()) {
+            if (argument.contains("\uFFFD")) {
+                command.getErr()
+                        .println(
+                                "error: the argument '%s' is not valid in the locale's encoding %s; use UTF-8, and set LC_ALL=C.UTF-8"
+                                        .formatted(argument, System.getProperty("native.encoding")));
+                return CommandException.EXIT_CODE;
+            }
+        }
+        int exitCode;
+        try {
+            exitCode = new CommandLine.RunLast().execute(parsed);
+        } catch (VirtualMachineError failure) {
+            failure.printStackTrace(command.getErr());
+            return CommandException.EXIT_CODE;
+        }
+        if (command.getOut().checkError() || System.out.checkError()) {
+            command.getErr().println("error: cannot write to standard output");
+            return CommandException.EXIT_CODE;
+        }
+        return exitCode;
     }
 
     private static int reportUsageError(CommandLine.ParameterException failure, String[] arguments) {

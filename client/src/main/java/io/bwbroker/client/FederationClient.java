@@ -1,6 +1,6 @@
 package io.bwbroker.client;
 
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -28,7 +29,11 @@ public final class FederationClient implements AutoCloseable {
     private static final long UNKNOWN_SITES_TIMEOUT_MS = 500;
 
     private final SortedMap<String, BrokerClient> clientsByOrigin;
-    private final Map<String, String> originsBySite;
+    private final Map<String, String> knownOriginsBySite;
+    private final Map<String, String> originsBySite = new ConcurrentHashMap<>();
+    /** For each domain without a known site, whether it has a site or a reservation. */
+    private final SortedMap<String, CompletableFuture<Boolean>> probesByDomain = new TreeMap<>();
+
     private @Nullable Directory directory;
     private @Nullable SortedSet<String> origins;
 
@@ -55,13 +60,13 @@ public final class FederationClient implements AutoCloseable {
         this(clientsByOrigin, Map.of());
     }
 
-    /** The directory is consulted only for a site that {@code knownOriginsBySite} lacks. */
+    /** The directory overrules {@code knownOriginsBySite} only for a site that its new domain confirms. */
     public FederationClient(Map<String, BrokerClient> clientsByOrigin, Map<String, String> knownOriginsBySite) {
         if (clientsByOrigin.isEmpty()) {
             throw new IllegalArgumentException("clientsByOrigin is empty");
         }
         this.clientsByOrigin = Collections.unmodifiableSortedMap(new TreeMap<>(clientsByOrigin));
-        this.originsBySite = new ConcurrentHashMap<>(knownOriginsBySite);
+        this.knownOriginsBySite = Map.copyOf(knownOriginsBySite);
     }
 
     public SortedMap<String, BrokerClient> getClientsByOrigin() {
@@ -78,13 +83,7 @@ public final class FederationClient implements AutoCloseable {
 
     /** Returns the ID of the domain that {@code site} is attached to. */
     public String findOrigin(String site) {
-        return originsBySite.computeIfAbsent(
-                site,
-                _ -> getDirectory().sites().stream()
-                        .filter(candidate -> candidate.id().equals(site))
-                        .findFirst()
-                        .orElseThrow(() -> new BrokerException("site '" + site + "' is not in the directory"))
-                        .domain());
+        return originsBySite.computeIfAbsent(site, this::fetchOrigin);
     }
 
     /** {@code request} needs a source. Send an extension through {@link #getClient} for its origin. */
@@ -107,12 +106,23 @@ public final class FederationClient implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the configured domains that have sites. No other can hold a reservation. It is determined once. */
+    /** Returns the configured domains that have sites, or reservations from sites that they have removed. */
     public synchronized SortedSet<String> listOrigins() {
         if (origins == null) {
-            origins = discoverOrigins();
+            startProbes();
+            origins = awaitProbes(UNKNOWN_SITES_TIMEOUT_MS);
         }
         return origins;
+    }
+
+    /** Gives the domains without a known site a further {@code timeout} to join {@link #listOrigins}. Returns those that have not answered. */
+    public synchronized List<String> awaitSilentDomains(Duration timeout) {
+        listOrigins();
+        SortedSet<String> found = awaitProbes(timeout.toMillis());
+        origins = found;
+        return probesByDomain.keySet().stream()
+                .filter(domain -> !found.contains(domain) && !hasProbeResult(domain, false))
+                .toList();
     }
 
     /** Runs {@code call} for all origins concurrently and returns the results by origin. It fails if one fails. */
@@ -138,8 +148,12 @@ public final class FederationClient implements AutoCloseable {
 
     /** Returns the directory of the first origin that answers. It is fetched once. */
     public synchronized Directory getDirectory() {
+        return directory != null ? directory : getDirectory(Set.copyOf(knownOriginsBySite.values()));
+    }
+
+    private synchronized Directory getDirectory(Set<String> preferredDomains) {
         if (directory == null) {
-            directory = fetchDirectory();
+            directory = fetchDirectory(preferredDomains);
         }
         return directory;
     }
@@ -149,11 +163,36 @@ public final class FederationClient implements AutoCloseable {
         clientsByOrigin.values().forEach(BrokerClient::close);
     }
 
-    private Directory fetchDirectory() {
+    private String fetchOrigin(String site) {
+        String knownOrigin = knownOriginsBySite.get(site);
+        if (knownOrigin == null) {
+            return findDomain(getDirectory(), site)
+                    .orElseThrow(() -> new BrokerException("site '" + site + "' is not in the directory"));
+        }
+        try {
+            return findDomain(getDirectory(Set.of(knownOrigin)), site)
+                    .filter(domain -> domain.equals(knownOrigin)
+                            || findDomain(getClient(domain).getDirectory(), site)
+                                    .equals(Optional.of(domain)))
+                    .orElse(knownOrigin);
+        } catch (BrokerException _) {
+            // If the site has moved, knownOrigin answers 421 and records nothing.
+            return knownOrigin;
+        }
+    }
+
+    private static Optional<String> findDomain(Directory directory, String site) {
+        return directory.sites().stream()
+                .filter(candidate -> candidate.id().equals(site))
+                .map(Directory.Site::domain)
+                .findFirst();
+    }
+
+    private Directory fetchDirectory(Set<String> preferredDomains) {
         CompletableFuture<Directory> firstResult = new CompletableFuture<>();
         CompletableFuture<?> allAttempts = CompletableFuture.completedFuture(null);
         long hedgeDelayMs = DIRECTORY_HEDGE_DELAY_MS;
-        for (BrokerClient client : sortByAvailability()) {
+        for (BrokerClient client : sortByAvailability(preferredDomains)) {
             CompletableFuture<?> attempt = client.getDirectoryAsync().thenAccept(firstResult::complete);
             allAttempts = CompletableFuture.allOf(allAttempts, attempt);
             CompletableFuture.anyOf(firstResult, attempt.exceptionally(_ -> null))
@@ -168,11 +207,10 @@ public final class FederationClient implements AutoCloseable {
         return firstResult.join();
     }
 
-    /** Domains that have answered come first, and then those with a known site. */
-    private List<BrokerClient> sortByAvailability() {
-        Set<String> knownOrigins = Set.copyOf(originsBySite.values());
+    /** Domains that have answered come first, and then {@code preferredDomains}. */
+    private List<BrokerClient> sortByAvailability(Set<String> preferredDomains) {
         Map<Boolean, List<BrokerClient>> clientsByAnswered = clientsByOrigin.keySet().stream()
-                .sorted(Comparator.comparing(domain -> !knownOrigins.contains(domain)))
+                .sorted(Comparator.comparing(domain -> !preferredDomains.contains(domain)))
                 .map(this::getClient)
                 .collect(Collectors.partitioningBy(BrokerClient::hasAnswered));
         return Stream.of(true, false)
@@ -181,31 +219,39 @@ public final class FederationClient implements AutoCloseable {
                 .toList();
     }
 
-    private SortedSet<String> discoverOrigins() {
+    private void startProbes() {
         Directory sharedDirectory = getDirectory();
-        Set<String> found = ConcurrentHashMap.newKeySet();
-        found.addAll(originsBySite.values());
-        sharedDirectory.sites().forEach(site -> found.add(site.domain()));
-        List<CompletableFuture<?>> probes = new ArrayList<>();
-        clientsByOrigin.forEach((domain, client) -> {
-            if (sharedDirectory.domains().stream().noneMatch(entry -> entry.id().equals(domain))) {
-                found.add(domain);
-            } else if (!found.contains(domain)) {
-                probes.add(client.getDirectoryAsync().thenAccept(ownDirectory -> {
-                    if (ownDirectory.sites().stream()
-                            .anyMatch(site -> site.domain().equals(domain))) {
-                        found.add(domain);
-                    }
-                }));
-            }
-        });
-        CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        Set<String> domains = new TreeSet<>();
+        sharedDirectory.domains().forEach(domain -> domains.add(domain.id()));
+        domains.retainAll(clientsByOrigin.keySet());
+        knownOriginsBySite.values().forEach(domains::remove);
+        sharedDirectory.sites().forEach(site -> domains.remove(site.domain()));
+        for (String domain : domains) {
+            BrokerClient client = getClient(domain);
+            probesByDomain.put(
+                    domain,
+                    BrokerClient.runAsync(() -> client.getDirectory().sites().stream()
+                                    .anyMatch(site -> site.domain().equals(domain))
+                            || !client.listPage(ReservationFilter.ALL, null, 1)
+                                    .reservations()
+                                    .isEmpty()));
+        }
+    }
+
+    /** Returns the origins that are known once all probes have ended, or after {@code timeoutMs}. */
+    private SortedSet<String> awaitProbes(long timeoutMs) {
+        CompletableFuture.allOf(probesByDomain.values().toArray(CompletableFuture<?>[]::new))
                 .handle((_, _) -> true)
-                .completeOnTimeout(true, UNKNOWN_SITES_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS)
                 .join();
         SortedSet<String> result = new TreeSet<>(clientsByOrigin.keySet());
-        result.retainAll(found);
+        result.removeIf(domain -> probesByDomain.containsKey(domain) && !hasProbeResult(domain, true));
         return Collections.unmodifiableSortedSet(result);
+    }
+
+    private boolean hasProbeResult(String domain, boolean expected) {
+        CompletableFuture<Boolean> probe = probesByDomain.get(domain);
+        return probe != null && probe.state() == Future.State.SUCCESS && probe.resultNow() == expected;
     }
 
     private BrokerClient selectClient(ReservationRequest request) {

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,11 @@ final class NodeConnection {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
     private final URI url;
-    private final Supplier<HttpClient> httpClient;
+    private final Supplier<HttpClient> clientFactory;
+    private @Nullable HttpClient httpClient;
+    /** The last client whose connection has delivered nothing during a whole status call. */
+    private volatile @Nullable HttpClient silentClient;
+
     private @Nullable CompletableFuture<?> connection;
     private @Nullable CompletableFuture<?> ping;
     /** The fastest exchange so far, or 0. It lengthens the silence timeout of a distant node. */
@@ -33,9 +39,9 @@ final class NodeConnection {
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile long lastFailureNanos = System.nanoTime() - FAILURE_PENALTY.toNanos();
 
-    NodeConnection(URI url, Supplier<HttpClient> httpClient) {
+    NodeConnection(URI url, Supplier<HttpClient> clientFactory) {
         this.url = url.resolve("/");
-        this.httpClient = httpClient;
+        this.clientFactory = clientFactory;
     }
 
     /** Returns the URL with the path {@code /}. */
@@ -48,19 +54,35 @@ final class NodeConnection {
      * performs a TLS handshake for every request that starts before the first handshake ends.
      */
     void connect(Duration timeout) throws IOException, InterruptedException {
-        await(getConnection(), timeout, timeout, false);
+        await(getConnection(), timeout, timeout::toNanos, false);
     }
 
     /**
-     * Fails after {@code timeout}, or once the node has answered neither a request nor a ping for {@code silenceTimeout}. Unlike
-     * {@link HttpRequest#timeout}, both also cover the response body.
+     * Fails after {@code timeout}, once nothing of the response has arrived for {@code progressTimeout}, or once the node has answered
+     * neither a request nor a ping for {@code silenceTimeout}. Unlike {@link HttpRequest#timeout}, all also cover the response body.
      */
-    <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler, Duration silenceTimeout, Duration timeout)
+    <T> HttpResponse<T> send(
+            HttpRequest request,
+            BodyHandler<T> handler,
+            Duration silenceTimeout,
+            Duration progressTimeout,
+            Duration timeout)
             throws IOException, InterruptedException {
-        CompletableFuture<HttpResponse<T>> future = httpClient.get().sendAsync(request, handler);
+        HttpClient client = getHttpClient();
         long startNanos = System.nanoTime();
+        AtomicLong progressOffsetNanos = new AtomicLong();
+        CompletableFuture<HttpResponse<T>> future = client.sendAsync(
+                request,
+                info -> new ProgressSubscriber<>(handler.apply(info), () -> {
+                    lastActivityNanos = System.nanoTime();
+                    progressOffsetNanos.set(lastActivityNanos - startNanos);
+                }));
         try {
-            HttpResponse<T> response = await(future, silenceTimeout, timeout, true);
+            HttpResponse<T> response = await(
+                    future,
+                    silenceTimeout,
+                    () -> Math.min(timeout.toNanos(), progressOffsetNanos.get() + progressTimeout.toNanos()),
+                    true);
             recordResponse(startNanos);
             return response;
         } finally {
@@ -79,6 +101,28 @@ final class NodeConnection {
 
     boolean hasFailedRecently() {
         return System.nanoTime() - lastFailureNanos < FAILURE_PENALTY.toNanos();
+    }
+
+    synchronized void close() {
+        if (httpClient != null) {
+            httpClient.shutdownNow();
+        }
+        httpClient = null;
+    }
+
+    /**
+     * Creates the client and its selector thread on first use, so that an unused node costs nothing. {@link HttpClient} keeps an HTTP/2
+     * connection that has gone silent, so only a new client opens another.
+     */
+    private synchronized HttpClient getHttpClient() {
+        if (httpClient != null && httpClient.equals(silentClient)) {
+            httpClient.shutdown();
+            httpClient = null;
+        }
+        if (httpClient == null) {
+            httpClient = clientFactory.get();
+        }
+        return httpClient;
     }
 
     private synchronized CompletableFuture<?> getConnection() {
@@ -103,7 +147,14 @@ final class NodeConnection {
         HttpRequest request = HttpRequest.newBuilder(url.resolve("v1/status"))
                 .timeout(RetryRules.RESPONSE_TIMEOUT)
                 .build();
-        return httpClient.get().sendAsync(request, BodyHandlers.discarding()).thenRun(() -> recordResponse(startNanos));
+        HttpClient client = getHttpClient();
+        return client.sendAsync(request, BodyHandlers.discarding()).whenComplete((_, failure) -> {
+            if (failure == null) {
+                recordResponse(startNanos);
+            } else if (failure.getCause() instanceof HttpTimeoutException && lastActivityNanos - startNanos <= 0) {
+                silentClient = client;
+            }
+        });
     }
 
     private void recordResponse(long startNanos) {
@@ -114,14 +165,14 @@ final class NodeConnection {
         }
     }
 
-    private <T> T await(CompletableFuture<T> future, Duration silenceTimeout, Duration timeout, boolean pings)
+    private <T> T await(CompletableFuture<T> future, Duration silenceTimeout, LongSupplier timeoutNanos, boolean pings)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         long pingDelayNanos = RetryRules.computePingDelayNanos(silenceTimeout.toNanos());
         while (true) {
             long lastActivityOffsetNanos = Math.max(0, lastActivityNanos - startNanos);
-            long limitNanos =
-                    Math.min(timeout.toNanos(), lastActivityOffsetNanos + silenceTimeout.toNanos() + minRoundTripNanos);
+            long limitNanos = Math.min(
+                    timeoutNanos.getAsLong(), lastActivityOffsetNanos + silenceTimeout.toNanos() + minRoundTripNanos);
             long elapsedNanos = System.nanoTime() - startNanos;
             long remainingNanos = limitNanos - elapsedNanos;
             if (pings && elapsedNanos - lastActivityOffsetNanos >= pingDelayNanos) {

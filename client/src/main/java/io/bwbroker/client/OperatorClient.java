@@ -50,7 +50,12 @@ public final class OperatorClient implements AutoCloseable {
             @Nullable String detail,
             Instant time) {}
 
-    /** A charge, or a credit to {@code payer}. {@code downstreamDomain} is null in the last domain of the path. */
+    /**
+     * A charge, or a credit to {@code payer}.
+     *
+     * @param downstreamDomain null in the last domain of the path
+     * @param downstreamBillingTime that of {@code downstreamMicros} in {@code downstreamDomain}; null if it equals {@code billingTime}
+     */
     public record LedgerEntry(
             long seq,
             String reservationId,
@@ -59,7 +64,8 @@ public final class OperatorClient implements AutoCloseable {
             long downstreamMicros,
             @Nullable String downstreamDomain,
             Instant time,
-            Instant billingTime) {}
+            Instant billingTime,
+            @Nullable Instant downstreamBillingTime) {}
 
     private final DomainEndpoint endpoint;
     private final Transport transport;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     confirmed
  * @param creditMicrosByDomain null until a release has begun, as is their sum {@code creditMicros}
  * @param earlierRefusals the refusals that the origin routed around
- * @param createdAt the billing time of the charges; {@code releasedAt} is that of the credits
+ * @param createdAt the billing time of the charges; {@link #findCreditTime} gives that of a credit
  * @param extensions the request IDs of its confirmed, unreleased extensions, in order
  * @param backups the request IDs of the confirmed, unreleased reservations that are diverse from it
  * @param leftBehind the extensions and backups of the replaced reservation that no longer fit this one
@@ -43,6 +43,7 @@ public record Reservation(
         List<Refusal> earlierRefusals,
         Instant createdAt,
         @Nullable Instant releasedAt,
+        @Nullable Map<String, Instant> releasedAtByDomain,
         @JsonProperty("extends") @Nullable String extendedRequestId,
         @Nullable String diverseFrom,
         List<String> extensions,
@@ -89,6 +90,11 @@ public record Reservation(
     /** Returns the refund from the domain of {@code hop}, or null until a release has begun. */
     public @Nullable Long findCreditMicros(Hop hop) {
         return creditMicrosByDomain == null ? null : creditMicrosByDomain.get(hop.domain());
+    }
+
+    /** Returns the billing time of the refund from the domain of {@code hop}, or null until the release is complete. */
+    public @Nullable Instant findCreditTime(Hop hop) {
+        return releasedAtByDomain == null ? releasedAt : releasedAtByDomain.getOrDefault(hop.domain(), releasedAt);
     }
 
     @JsonIgnore

@@ -47,8 +47,7 @@ final class Transport implements AutoCloseable {
     private final Duration timeout;
     private final List<NodeConnection> nodes;
     private final AtomicInteger preferredIndex = new AtomicInteger();
-    private @Nullable HttpClient httpClient;
-    private boolean closed;
+    private volatile boolean closed;
     private volatile boolean answered;
 
     Transport(DomainEndpoint endpoint, String token, Duration timeout) {
@@ -59,7 +58,7 @@ final class Transport implements AutoCloseable {
         this.authorization = "Bearer " + token;
         this.timeout = timeout;
         this.nodes = endpoint.nodeUrls().stream()
-                .map(url -> new NodeConnection(url, this::getHttpClient))
+                .map(url -> new NodeConnection(url, this::createHttpClient))
                 .toList();
     }
 
@@ -102,7 +101,8 @@ final class Transport implements AutoCloseable {
                     createRequest(node, HttpCall.get(path)),
                     BodyHandlers.ofByteArray(),
                     RESPONSE_TIMEOUT,
-                    RESPONSE_TIMEOUT));
+                    RESPONSE_TIMEOUT,
+                    timeout.plus(RESPONSE_TIMEOUT)));
         } catch (IOException failure) {
             throw new BrokerException("GET " + url + path + " failed: " + describeFailure(failure), failure);
         } catch (InterruptedException interruption) {
@@ -126,11 +126,9 @@ final class Transport implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         closed = true;
-        if (httpClient != null) {
-            httpClient.shutdownNow();
-        }
+        nodes.forEach(NodeConnection::close);
     }
 
     private <T> HttpResponse<T> sendWithRetries(HttpCall call, BodyHandler<T> handler) throws InterruptedException {
@@ -138,6 +136,7 @@ final class Transport implements AutoCloseable {
         long deadlineNanos = startNanos + timeout.toNanos();
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
         Set<NodeConnection> untrustedNodes = new HashSet<>();
+        String lastAnswer = null;
         while (true) {
             int index = preferredIndex.get();
             NodeConnection node = nodes.get(index);
@@ -152,7 +151,8 @@ final class Transport implements AutoCloseable {
                         createRequest(node, call),
                         handler,
                         call.idempotent() ? silenceTimeout : timeout,
-                        limitToDeadline(call.idempotent() ? RESPONSE_TIMEOUT : timeout, deadlineNanos));
+                        call.idempotent() ? RESPONSE_TIMEOUT : timeout,
+                        limitToDeadline(timeout, deadlineNanos));
                 int status = response.statusCode();
                 if (!followLeaderHint(response) && status >= 500) {
                     selectNextNode(index);
@@ -164,6 +164,7 @@ final class Transport implements AutoCloseable {
                 maybeExecuted = status != 429;
                 retryAfterMs = parseRetryAfterMs(response);
                 lastResult = status == 202 ? "still pending" : describeProblem(response);
+                lastAnswer = lastResult;
             } catch (IOException failure) {
                 if (hasCertificateCause(failure) && untrustedNodes.add(node) && untrustedNodes.size() == nodes.size()) {
                     throw new BrokerException(
@@ -175,7 +176,7 @@ final class Transport implements AutoCloseable {
                     silenceTimeout = RetryRules.extendSilenceTimeout(silenceTimeout);
                 }
                 selectNextNode(index);
-                lastResult = describeFailure(failure);
+                lastResult = describeFailure(failure) + (lastAnswer == null ? "" : "; last answer: " + lastAnswer);
             }
             long delayMs = RetryRules.computeDelayMs((System.nanoTime() - startNanos) / 1_000_000, retryAfterMs);
             if ((maybeExecuted && !call.idempotent())
@@ -195,19 +196,15 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    /** Creates the client and its selector thread on first use, so that an unused domain costs nothing. */
-    private synchronized HttpClient getHttpClient() {
+    private HttpClient createHttpClient() {
         if (closed) {
             throw new OutcomeUnknownException("the client of domain " + endpoint.id() + " is closed", null);
         }
-        if (httpClient == null) {
-            // Nothing that runs on the executor blocks, so a pool would only add a thread switch to each response.
-            httpClient = HttpClient.newBuilder()
-                    .sslContext(endpoint.createSslContext())
-                    .executor(Runnable::run)
-                    .build();
-        }
-        return httpClient;
+        // Nothing that runs on the executor blocks, so a pool would only add a thread switch to each response.
+        return HttpClient.newBuilder()
+                .sslContext(endpoint.createSslContext())
+                .executor(Runnable::run)
+                .build();
     }
 
     private HttpRequest createRequest(NodeConnection node, HttpCall call) {

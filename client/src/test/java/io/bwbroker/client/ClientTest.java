@@ -154,6 +154,33 @@ class ClientTest {
     }
 
     @Test
+    void namesTheLastAnswerIfTheLastAttemptGetsNone() throws IOException {
+        MockNode node = startNode(createResponse(503, "{\"detail\": \"no leader\"}"), SILENCE);
+        try (BrokerClient client = new BrokerClient(createEndpoint(node), "token", Duration.ofSeconds(8))) {
+            assertThatThrownBy(() -> client.reserve("r1", REQUEST)).hasMessageContaining("last answer: 503: no leader");
+        }
+    }
+
+    @Test
+    void waitsBeyondTheResponseTimeoutForABodyThatKeepsArriving() throws IOException {
+        MockNode node = startNode(exchange -> Thread.startVirtualThread(() -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(201, 0);
+                for (int second = 0; second <= RetryRules.RESPONSE_TIMEOUT.toSeconds(); second++) {
+                    exchange.getResponseBody().write(' ');
+                    exchange.getResponseBody().flush();
+                    Thread.sleep(Duration.ofSeconds(1));
+                }
+                exchange.getResponseBody().write(CONFIRMED.getBytes(UTF_8));
+            } catch (IOException | InterruptedException _) {
+                // The client has cancelled the call.
+            }
+        }));
+
+        assertThat(createClient(node).reserve("r1", REQUEST).isConfirmed()).isTrue();
+    }
+
+    @Test
     void returnsARefusalAndThrowsARejection() throws IOException {
         BrokerClient refusing = createClient(
                 startNode(createResponse(409, "{\"outcome\": \"refused\", \"refusal\": {\"reason\": \"price\"}}")));

@@ -1,21 +1,18 @@
 package io.bwbroker.cli.booking;
 
-import com.google.common.collect.Maps;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.FederationClient.OriginResults;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.WrittenOffException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,9 +22,6 @@ import picocli.CommandLine.Spec;
 /** The options and steps that the commands about a customer's reservations share. */
 abstract class CustomerCommand implements Callable<Integer> {
     static final String REFERENCE_DESCRIPTION = "A request ID, or ORIGIN/CUSTOMER/REQUEST_ID to ask only that origin.";
-
-    /** Names a request at its origin. */
-    record Reference(String origin, String requestId) {}
 
     @Mixin
     private Connection connection = new Connection();
@@ -62,42 +56,13 @@ abstract class CustomerCommand implements Callable<Integer> {
         }
     }
 
-    /** As {@link #resolveReference}, but the ID of a row stands for its present feed. */
-    final Reference resolveFeed(FederationClient federation, String text) {
-        Reference named = resolveReference(federation, text);
-        return Lookups.findRowFeed(federation.getClient(named.origin()), named.requestId())
-                .map(feed -> new Reference(feed.origin(), feed.feedId()))
-                .orElse(named);
+    final ReferenceResolver createResolver(FederationClient federation) {
+        return new ReferenceResolver(federation, connection.getCustomer());
     }
 
-    /** Resolves a reservation ID, or a request ID that exactly one origin knows. */
-    final Reference resolveReference(FederationClient federation, String text) {
-        String[] parts = text.split("/", -1);
-        if (parts.length == 3) {
-            if (!parts[1].equals(connection.getCustomer())) {
-                throw new CommandException(text + " does not belong to the customer " + connection.getCustomer());
-            }
-            return new Reference(parts[0], parts[2]);
-        }
-        OriginResults<Boolean> results = federation.tryAllOrigins(client -> Lookups.isUsed(client, text));
-        List<String> matches =
-                List.copyOf(Maps.filterValues(results.values(), used -> used).keySet());
-        String reservationIds = matches.stream()
-                .map(origin -> String.join("/", origin, connection.getCustomer(), text))
-                .collect(Collectors.joining(", "));
-        if (!results.failures().isEmpty() && !matches.isEmpty()) {
-            throw new CommandException("%s did not answer and may also have the request ID %s; to proceed, name %s"
-                    .formatted(String.join(", ", results.failures().keySet()), text, reservationIds));
-        }
-        results.requireAll();
-        if (matches.isEmpty()) {
-            throw new CommandException("no origin has a reservation with the request ID " + text);
-        }
-        if (matches.size() > 1) {
-            throw new CommandException(
-                    "the request ID " + text + " is in use at several origins; name one of " + reservationIds);
-        }
-        return new Reference(matches.getFirst(), text);
+    final void printSilentDomains(FederationClient federation) {
+        SilentDomains.printWarning(
+                federation, Duration.ZERO, command.commandLine().getErr());
     }
 
     /** Returns the zone in which times are printed. */

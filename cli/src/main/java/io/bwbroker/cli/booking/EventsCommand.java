@@ -6,6 +6,7 @@ import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.client.AllocationEvent;
+import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.Event;
 import io.bwbroker.client.EventFeed;
 import io.bwbroker.client.FederationClient;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,6 +69,8 @@ public final class EventsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command = CommandSpec.create();
 
+    private final Map<String, Predicate<Object>> filtersByDomain = new HashMap<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (id != null
@@ -88,10 +93,26 @@ public final class EventsCommand implements Callable<Integer> {
                 (domainIds.isEmpty() ? federation.listOrigins() : domainIds)
                         .forEach(origin -> feedsByDomain.put(
                                 origin, federation.getClient(origin).getEvents()));
+                if (id != null) {
+                    String rowId = id;
+                    feedsByDomain
+                            .keySet()
+                            .forEach(origin ->
+                                    filtersByDomain.put(origin, createFilter(federation.getClient(origin), rowId)));
+                }
                 printFeeds(feedsByDomain, "/" + connection.getCustomer(), cursors);
             }
         }
         return 0;
+    }
+
+    /** Matches the events of the feed or request {@code id}, and of the feeds that a sync has booked for that row. */
+    private static Predicate<Object> createFilter(BrokerClient origin, String id) {
+        Map<String, Boolean> matchesByFeedId = new HashMap<>(Map.of(id, true));
+        return event -> event instanceof Event change
+                && (id.equals(change.requestId())
+                        || matchesByFeedId.computeIfAbsent(
+                                change.feedId(), feedId -> RowFeeds.isRetryOfRow(origin, feedId, id)));
     }
 
     private void printFeeds(Map<String, EventFeed<?>> feedsByDomain, String cursorSuffix, CursorFile cursors)
@@ -118,7 +139,11 @@ public final class EventsCommand implements Callable<Integer> {
 
     private <T> void printFeed(String domain, EventFeed<T> feed, String cursorKey, CursorFile cursors) {
         Consumer<EventFeed.Page<T>> consumer = page -> {
-            printEvents(domain, page.events());
+            printEvents(
+                    domain,
+                    page.events().stream()
+                            .filter(filtersByDomain.getOrDefault(domain, _ -> true))
+                            .toList());
             cursors.storeSeq(cursorKey, page.next());
         };
         if (follow) {
@@ -136,11 +161,6 @@ public final class EventsCommand implements Callable<Integer> {
     private synchronized void printEvents(String domain, List<?> events) {
         PrintWriter output = command.commandLine().getOut();
         for (Object event : events) {
-            if (id != null
-                    && !(event instanceof Event change
-                            && (id.equals(change.feedId()) || id.equals(change.requestId())))) {
-                continue;
-            }
             output.println(
                     json ? formatJson(domain, event) : Formats.escapeControlCharacters(describeEvent(domain, event)));
         }

@@ -62,6 +62,7 @@ public final class ExtendCommand extends CustomerCommand {
         List<Feed> feeds = selectFeeds(federation);
         Set<String> refusals = new TreeSet<>();
         feeds.stream()
+                .filter(feed -> !hasInheritedExtension(federation, feed))
                 .collect(Collectors.groupingBy(
                         Feed::origin,
                         TreeMap::new,
@@ -88,11 +89,12 @@ public final class ExtendCommand extends CustomerCommand {
         }
         if (!ids.isEmpty()) {
             return ids.stream()
-                    .map(id -> resolveFeed(federation, id))
+                    .map(createResolver(federation)::resolveReference)
                     .map(reference -> requireFeed(federation.getClient(reference.origin()), reference.requestId()))
                     .distinct()
                     .toList();
         }
+        printSilentDomains(federation);
         Instant earliestEnd = Instant.now().minus(MAX_END_AGE);
         List<Feed> feeds = labelOptions.requireFeeds(federation).stream()
                 .filter(feed -> !feed.isReleased() && feed.end().isAfter(earliestEnd))
@@ -101,6 +103,13 @@ public final class ExtendCommand extends CustomerCommand {
             throw new CommandException("every feed with that label is released, or ended over 15 minutes ago");
         }
         return feeds;
+    }
+
+    /** A sync carries extra time over when it books a row's feed at another origin, or again after a termination. */
+    private boolean hasInheritedExtension(FederationClient federation, Feed feed) {
+        return RowFeeds.fetchPredecessors(federation, feed).stream()
+                .flatMap(earlier -> federation.getClient(earlier.origin()).getRevision(earlier.feedId(), name).stream())
+                .anyMatch(revision -> revision.outcome() == Reservation.Outcome.CONFIRMED);
     }
 
     private static Feed requireFeed(BrokerClient origin, String id) {

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bwbroker.cli.booking.ReferenceResolver.Reference;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
@@ -20,7 +21,7 @@ public final class GetCommand extends CustomerCommand {
 
     @Override
     int run(FederationClient federation, PrintWriter output) {
-        Reference reference = resolveFeed(federation, id);
+        Reference reference = createResolver(federation).resolveReference(id);
         BrokerClient origin = federation.getClient(reference.origin());
         Reservation reservation = Lookups.fetchReservation(origin, reference.requestId());
         Feed feed = reservation.isConfirmed()

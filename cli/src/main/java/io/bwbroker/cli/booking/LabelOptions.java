@@ -36,7 +36,7 @@ public final class LabelOptions {
     }
 
     /** Returns the reservations that match {@code filter} and have every label. A name may be a column's heading. */
-    public Stream<Reservation> listReservations(BrokerClient origin, ReservationFilter filter) {
+    Stream<Reservation> listReservations(BrokerClient origin, ReservationFilter filter) {
         return origin.list(addFirstLabel(filter)).filter(reservation -> matchesLabels(reservation.labels()));
     }
 
@@ -78,7 +78,7 @@ public final class LabelOptions {
                 .orElse(filter);
     }
 
-    private boolean matchesLabels(Map<String, String> actual) {
+    public boolean matchesLabels(Map<String, String> actual) {
         return parseLabels().entrySet().stream()
                 .allMatch(label -> label.getValue().equals(Labels.findValue(actual, label.getKey())));
     }

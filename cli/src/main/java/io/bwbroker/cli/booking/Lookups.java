@@ -1,14 +1,19 @@
 package io.bwbroker.cli.booking;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.WrittenOffException;
+import io.bwbroker.core.model.names.Identifiers;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out what has become of a request ID at its origin. */
 public final class Lookups {
@@ -35,22 +40,6 @@ public final class Lookups {
                 .substring(0, HASH_LENGTH);
     }
 
-    /** Returns the feed {@code rowId}, or the last one that a sync has booked after its refusal or release. */
-    public static Optional<Feed> findRowFeed(BrokerClient origin, String rowId) {
-        Optional<Feed> latest = Optional.empty();
-        for (int retry = 0; latest.map(Feed::isReleased).orElse(true); retry++) {
-            String id = createRetryId(rowId, retry);
-            Optional<Feed> feed = findFeed(origin, id)
-                    .filter(found -> found.feedId().equals(id))
-                    .filter(found -> id.equals(rowId) || found.labels().containsKey(Labels.SCHEDULE));
-            if (feed.isEmpty() && !isUsed(origin, id)) {
-                break;
-            }
-            latest = feed.isPresent() ? feed : latest;
-        }
-        return latest;
-    }
-
     /** Returns whether {@code origin} has recorded {@code requestId}, whatever its outcome. */
     public static boolean isUsed(BrokerClient origin, String requestId) {
         try {
@@ -75,11 +64,48 @@ public final class Lookups {
 
     /** Returns the last replacement of the reservation {@code requestId}, or else itself. */
     public static Reservation fetchSuccessor(BrokerClient origin, String requestId) {
-        Reservation reservation = fetchReservation(origin, requestId);
-        while (reservation.replacedBy() != null) {
-            reservation = fetchReservation(origin, reservation.replacedBy());
+        return Streams.findLast(streamSuccessors(origin, requestId)).orElseThrow();
+    }
+
+    /** Returns the reservation {@code requestId}, and then each replacement. */
+    public static Stream<Reservation> streamSuccessors(BrokerClient origin, String requestId) {
+        return streamChain(origin, fetchReservation(origin, requestId), Reservation::replacedBy);
+    }
+
+    /** Returns {@code reservation}, and then each reservation that it has replaced, latest first. */
+    public static Stream<Reservation> streamPredecessors(BrokerClient origin, Reservation reservation) {
+        return streamChain(origin, reservation, Reservation::replaces);
+    }
+
+    private static Stream<Reservation> streamChain(
+            BrokerClient origin, Reservation first, Function<Reservation, @Nullable String> getNextId) {
+        return Stream.iterate(
+                        Optional.of(first),
+                        Optional::isPresent,
+                        previous -> previous.map(getNextId).map(id -> fetchReservation(origin, id)))
+                .flatMap(Optional::stream);
+    }
+
+    /** Returns nothing if {@code requestId} is invalid, unused or written off. */
+    public static Optional<Reservation> findReservation(BrokerClient origin, String requestId) {
+        try {
+            return Identifiers.isValidRequestId(requestId) ? origin.get(requestId) : Optional.empty();
+        } catch (WrittenOffException _) {
+            return Optional.empty();
         }
-        return reservation;
+    }
+
+    /** Returns the booked reservations of the backups of {@code feed}, or those of its primary. */
+    public static List<Reservation> listBookedParts(Feed feed, boolean backup) {
+        return feed.reservations().stream()
+                .filter(part -> part.isBooked() && "backup".equals(part.role()) == backup)
+                .toList();
+    }
+
+    /** Unlike {@link #isUnfinished}, also holds for an ended feed that has left a later reservation behind. */
+    public static boolean isReleasable(Feed feed) {
+        return isUnfinished(feed)
+                || feed.reservations().stream().anyMatch(part -> part.isBooked() && !"ended".equals(part.state()));
     }
 
     public static boolean isUnfinished(Feed feed) {

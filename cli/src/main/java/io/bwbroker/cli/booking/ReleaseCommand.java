@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking;
 
 import com.google.common.collect.Lists;
+import io.bwbroker.cli.booking.ReferenceResolver.Reference;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
@@ -11,6 +12,8 @@ import io.bwbroker.client.Json;
 import io.bwbroker.client.Refund;
 import io.bwbroker.client.Reservation;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -46,11 +49,16 @@ public final class ReleaseCommand extends CustomerCommand {
         if ((id == null) == labelOptions.parseLabels().isEmpty() || (id == null && onlyReservation)) {
             throw new CommandException("exactly one of ID and --label is required, and --reservation needs ID");
         }
+        if (id == null) {
+            printSilentDomains(federation);
+        }
         List<Target> targets = id != null
-                ? List.of(fetchTarget(federation, resolveFeed(federation, id)))
+                ? createResolver(federation).resolveReferences(id).stream()
+                        .limit(onlyReservation ? 1 : Long.MAX_VALUE)
+                        .map(reference -> fetchTarget(federation, reference))
+                        .toList()
                 : labelOptions.requireFeeds(federation).stream()
-                        .filter(feed -> !feed.state().equals("ended")
-                                && !feed.reservations().isEmpty())
+                        .filter(feed -> feed.reservations().stream().anyMatch(part -> !"ended".equals(part.state())))
                         .map(feed -> new Target(
                                 federation.getClient(feed.origin()), feed.feedId(), true, feed.reservations()))
                         .toList();
@@ -69,8 +77,36 @@ public final class ReleaseCommand extends CustomerCommand {
                 .filter(feed -> !onlyReservation && feed.feedId().equals(requestId))
                 .map(feed -> new Target(origin, requestId, true, feed.reservations()))
                 .filter(target -> !target.parts().isEmpty())
-                .orElseGet(
-                        () -> new Target(origin, requestId, false, List.of(Lookups.fetchSuccessor(origin, requestId))));
+                .orElseGet(() -> new Target(origin, requestId, false, List.of(fetchPart(origin, requestId))));
+    }
+
+    /** A revision that delays a feed stretches its extension over the feed's own time, which cancelling the extra time must not release. */
+    private static Reservation fetchPart(BrokerClient origin, String requestId) {
+        List<Reservation> versions = Lookups.streamSuccessors(origin, requestId).toList();
+        Reservation named = versions.getFirst();
+        Reservation present = versions.getLast();
+        boolean stretched = present.isBooked()
+                && versions.stream().skip(1).anyMatch(version -> version.start().isBefore(named.end()))
+                && present.end().isAfter(named.end())
+                && Duration.between(present.start(), present.end())
+                                .compareTo(Duration.between(named.start(), named.end()))
+                        > 0
+                && isExtensionOfDelayedFeed(origin, named);
+        if (stretched) {
+            throw new CommandException(
+                    "nothing was released, because %s was replaced by %s, which covers more than the extra time: %s to %s. To cancel the extra time, change the feed's end, or use book --sync --overwrite"
+                            .formatted(requestId, present.requestId(), present.start(), present.end()));
+        }
+        return present;
+    }
+
+    private static boolean isExtensionOfDelayedFeed(BrokerClient origin, Reservation named) {
+        if (named.replaces() != null || named.requestId().equals(named.feedId())) {
+            return false;
+        }
+        Instant start = origin.getFeed(named.feedId()).orElseThrow().start();
+        return Lookups.streamSuccessors(origin, named.feedId())
+                .anyMatch(first -> first.start().isBefore(start) && !first.end().isAfter(named.start()));
     }
 
     /** One failure does not stop the other releases. */

@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking;
 
 import static io.bwbroker.cli.support.text.ValueParser.parseOption;
 
+import io.bwbroker.cli.booking.ReferenceResolver.Reference;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeOptions;
@@ -92,17 +93,18 @@ abstract class RequestCommand extends CustomerCommand {
             throw new CommandException("exactly one of --duration and --end is required");
         }
         Long mbps = parseOption("--gbps", gbps, Quantities::parseGbpsAsMbps);
+        ReferenceResolver resolver = createResolver(federation);
         String origin;
         ReservationRequest.Builder request;
         if (extended != null) {
             if (source != null || destination != null || gbps != null || replaced != null) {
                 throw new CommandException("--extends excludes --replaces, --source, --destination and --gbps");
             }
-            Reference reference = resolveReference(federation, extended);
+            Reference reference = resolver.resolveReference(extended);
             origin = reference.origin();
             request = ReservationRequest.extending(reference.requestId());
         } else if (replaced != null) {
-            Reference reference = resolveReference(federation, replaced);
+            Reference reference = resolver.resolveReference(replaced);
             origin = reference.origin();
             request = ReservationRequest.replacing(reference.requestId())
                     .source(source)
@@ -124,9 +126,10 @@ abstract class RequestCommand extends CustomerCommand {
                 .maxPriceMicros(parseOption("--max-price", maxPrice, Quantities::parseAmountAsMicros))
                 .reroutePercent(parseOption("--reroute-percent", reroutePercent, Quantities::parsePercent));
         if (diverseFrom != null) {
-            Reference primary = diverseFrom.contains("/")
-                    ? resolveReference(federation, diverseFrom)
-                    : new Reference(origin, diverseFrom);
+            Reference primary = resolver.resolveReference(
+                    diverseFrom.contains("/")
+                            ? diverseFrom
+                            : String.join("/", origin, resolver.customer(), diverseFrom));
             if (!primary.origin().equals(origin)) {
                 throw new CommandException("--diverse-from must name a reservation of the origin " + origin);
             }

@@ -27,7 +27,9 @@ public final class ReserveCommand extends RequestCommand {
                 ReservationPrinter printer = createPrinter(federation, output);
                 printer.printAlternatives(origin, request, reservation);
                 if (reservation.isConfirmed() && request.replaces() != null) {
-                    origin.get(request.replaces())
+                    Lookups.streamSuccessors(origin, request.replaces())
+                            .filter(version -> requestId.equals(version.replacedBy()))
+                            .findFirst()
                             .ifPresent(replaced -> printer.printDifference(reservation, replaced));
                 }
             }

@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -72,12 +73,13 @@ final class CarrierStatementCommand implements Callable<Integer> {
                     payer,
                     credit ? Item.REFUNDS_GIVEN : Item.SALES,
                     downstreamMicros.add(BigInteger.valueOf(entry.amountMicros())));
-            if (entry.downstreamDomain() != null) {
-                addAmount(
-                        new Party("neighbour", entry.downstreamDomain()),
-                        credit ? Item.REFUNDS_RECEIVED : Item.PURCHASES,
-                        downstreamMicros);
-            }
+        }
+        if (entry.downstreamDomain() != null
+                && period.contains(Objects.requireNonNullElse(entry.downstreamBillingTime(), entry.billingTime()))) {
+            addAmount(
+                    new Party("neighbour", entry.downstreamDomain()),
+                    credit ? Item.REFUNDS_RECEIVED : Item.PURCHASES,
+                    downstreamMicros);
         }
     }
 

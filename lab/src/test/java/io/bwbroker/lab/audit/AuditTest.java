@@ -337,7 +337,7 @@ class AuditTest {
 
     @Test
     void failsOnChargeOfCustomerWithoutToken() {
-        federation.transit.charges.add(new LedgerEntry(3, "a/rival/x", 1, "a", 0, null, START, START));
+        federation.transit.charges.add(new LedgerEntry(3, "a/rival/x", 1, "a", 0, null, START, START, null));
 
         assertThatThrownBy(federation::runAudit)
                 .isInstanceOf(CommandException.class)

@@ -50,7 +50,8 @@ final class FakeFederation {
     }
 
     static LedgerEntry createEntry(long seq, String requestId, long amountMicros, String payer, long downstreamMicros) {
-        return new LedgerEntry(seq, formatId(requestId), amountMicros, payer, downstreamMicros, null, START, START);
+        return new LedgerEntry(
+                seq, formatId(requestId), amountMicros, payer, downstreamMicros, null, START, START, null);
     }
 
     static ObjectNode createDocument(String requestId, String outcome, Instant start) {

@@ -4,10 +4,12 @@ import com.google.common.collect.Maps;
 import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.booking.ReserveCommand;
+import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Batch;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
 import io.bwbroker.cli.support.text.Formats;
+import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
@@ -26,41 +28,48 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sends a plan to the origins: first the releases, then the changes, then the additions, so that each can use the freed capacity. */
 final class BatchSender {
-    /** Starts the IDs of groups. By it a sync recognizes its own releases. The rest is random, since each run compares anew. */
-    static final String ID_PREFIX = "book:";
-
     /** Bounds the retries of a long chain of changes, each of which needs the capacity that the next one frees. */
     private static final int MAX_CHANGE_ROUNDS = 8;
 
     private final FederationClient federation;
     private final boolean sync;
-    private final Set<String> rowIds;
-    private final Runnable progressListener;
+    private final Map<String, String> originsByRowId;
+    private Runnable progressListener = () -> {};
     private final Map<String, List<BookingResult>> resultsByRowId = new ConcurrentHashMap<>();
     private final Queue<Long> costsMicros = new ConcurrentLinkedQueue<>();
     private final AtomicInteger releasedCount = new AtomicInteger();
+    private final AtomicBoolean outdated = new AtomicBoolean();
     private final Queue<String> releaseErrors = new ConcurrentLinkedQueue<>();
 
-    /** {@code progressListener} is called from any thread, once for each step. */
-    BatchSender(FederationClient federation, boolean sync, Set<String> rowIds, Runnable progressListener) {
+    BatchSender(FederationClient federation, boolean sync, List<ScheduleRow> rows) {
         this.federation = federation;
         this.sync = sync;
-        this.rowIds = rowIds;
-        this.progressListener = progressListener;
+        this.originsByRowId = rows.stream()
+                .collect(Collectors.toMap(ScheduleRow::requestId, row -> federation.findOrigin(row.source())));
     }
 
-    /** Returns the results of all steps. */
-    List<BookingResult> applyPlan(BookingPlan plan) {
+    /** Returns whether an origin has rejected a part of the last plan, because a feed had changed since the comparison. */
+    boolean isPlanOutdated() {
+        return outdated.get();
+    }
+
+    /** Returns the results of all steps. {@code listener} is called from any thread, once for each step. */
+    List<BookingResult> applyPlan(BookingPlan plan, Runnable listener) {
+        progressListener = listener;
+        resultsByRowId.clear();
+        releaseErrors.clear();
+        outdated.set(false);
         List<Batch> releases = new ArrayList<>();
         List<Batch> changes = new ArrayList<>();
         List<Batch> additions = new ArrayList<>();
@@ -117,7 +126,7 @@ final class BatchSender {
         List<BookingResult> results = new ArrayList<>();
         boolean addsRow = !batch.grouped() && batch.steps().stream().anyMatch(step -> step.feed() == null);
         try {
-            results.addAll(addsRow ? addFeed(batch.steps().getFirst().target(), origin) : sendGroup(batch, origin));
+            results.addAll(addsRow ? addFeed(batch, origin) : sendConditionalGroup(batch, origin));
         } catch (BrokerException failure) {
             if (batch.steps().isEmpty()) {
                 releaseErrors.add(String.valueOf(failure.getMessage()));
@@ -127,27 +136,36 @@ final class BatchSender {
                     .forEach(step -> results.addAll(
                             BookingResult.listFailures(step.target(), Outcome.of(failure), failure.getMessage())));
         }
-        results.stream().collect(Collectors.groupingBy(BookingResult::row)).forEach((row, rowResults) -> {
-            if (resultsByRowId.put(row.requestId(), rowResults) == null) {
-                progressListener.run();
-            }
-        });
-        if (results.stream().allMatch(result -> result.backup() || result.isSuccessful())) {
-            batch.releases().stream()
-                    .filter(feed -> !feed.origin().equals(batch.origin()))
-                    .map(feed -> new Batch(feed.origin(), false, List.of(), List.of(feed)))
-                    .forEach(release -> sendBatch(release, federation.getClient(release.origin())));
-        }
+        results.stream()
+                .collect(Collectors.groupingBy(result -> result.row().requestId()))
+                .forEach((rowId, rowResults) -> {
+                    if (resultsByRowId.put(rowId, rowResults) == null) {
+                        progressListener.run();
+                    }
+                });
         return results.stream().noneMatch(result -> result.outcome() == Outcome.UNKNOWN);
     }
 
-    private List<BookingResult> addFeed(ScheduleRow row, BrokerClient origin) {
-        String feedId = selectFeedId(row, origin);
-        return sendRequest(row, false, feedId, origin).addBackup(() -> sendRequest(row, true, feedId, origin));
+    /** Sends the releases of the confirmed {@code batch} that its own origin cannot apply. */
+    private void sendRemoteReleases(Batch batch) {
+        batch.releases().stream()
+                .filter(feed -> !feed.origin().equals(batch.origin()))
+                .forEach(feed -> sendBatch(Batch.createRelease(feed), federation.getClient(feed.origin())));
+    }
+
+    private List<BookingResult> addFeed(Batch batch, BrokerClient origin) {
+        Step step = batch.steps().getFirst();
+        String feedId = selectFeedId(step.target(), origin);
+        List<BookingResult> results = sendRequest(step.target(), false, feedId, origin)
+                .addBackup(() -> sendRequest(step.backupTarget(), true, feedId, origin));
+        if (results.getFirst().isSuccessful()) {
+            sendRemoteReleases(batch);
+        }
+        return results;
     }
 
     private BookingResult sendRequest(ScheduleRow row, boolean backup, String feedId, BrokerClient origin) {
-        String requestId = backup ? feedId + ScheduleRow.BACKUP_SUFFIX : feedId;
+        String requestId = backup ? feedId + RowFeeds.BACKUP_SUFFIX : feedId;
         try {
             BookingResult result =
                     BookingResult.of(row, backup, origin.reserve(requestId, createRequest(row, backup, feedId)));
@@ -161,7 +179,34 @@ final class BatchSender {
         }
     }
 
-    private List<BookingResult> sendGroup(Batch batch, BrokerClient origin) {
+    private List<BookingResult> sendConditionalGroup(Batch batch, BrokerClient origin) {
+        try {
+            return sendGroup(batch, origin, true);
+        } catch (RejectedException failure) {
+            boolean changed = Stream.concat(
+                            batch.steps().stream().flatMap(step -> Stream.ofNullable(step.feed())),
+                            batch.releases().stream())
+                    .anyMatch(feed -> feed.origin().equals(batch.origin()) && hasChanged(feed, origin));
+            // An origin that runs adc90eb rejects the preconditions as unknown fields.
+            if (!changed && String.valueOf(failure.getMessage()).contains("expected_changed_by")) {
+                return sendGroup(batch, origin, false);
+            }
+            outdated.compareAndSet(false, changed);
+            throw failure;
+        }
+    }
+
+    private static boolean hasChanged(Feed feed, BrokerClient origin) {
+        return origin.getFeed(feed.feedId())
+                .filter(present -> !present.isReleased()
+                        && FeedRevision.EMPTY
+                                .withExpectedFeed(present)
+                                .equals(FeedRevision.EMPTY.withExpectedFeed(feed)))
+                .isEmpty();
+    }
+
+    /** If {@code conditional}, the origin revises only feeds that are as the plan has read them. */
+    private List<BookingResult> sendGroup(Batch batch, BrokerClient origin, boolean conditional) {
         Map<String, ScheduleRow> rowsById = new HashMap<>();
         Map<String, ReservationRequest> requests = new LinkedHashMap<>();
         Map<String, FeedRevision> revisions = new LinkedHashMap<>();
@@ -170,21 +215,24 @@ final class BatchSender {
             String feedId = step.feed() != null ? step.feed().feedId() : selectFeedId(row, origin);
             rowsById.put(feedId, row);
             if (step.feed() != null) {
-                revisions.put(feedId, step.createRevision());
+                FeedRevision revision = step.createRevision();
+                revisions.put(feedId, conditional ? revision.withExpectedFeed(step.feed()) : revision);
                 continue;
             }
             requests.put(feedId, createRequest(row, false, feedId));
             if (row.backup()) {
-                rowsById.put(feedId + ScheduleRow.BACKUP_SUFFIX, row);
-                requests.put(feedId + ScheduleRow.BACKUP_SUFFIX, createRequest(row, true, feedId));
+                rowsById.put(feedId + RowFeeds.BACKUP_SUFFIX, step.backupTarget());
+                requests.put(feedId + RowFeeds.BACKUP_SUFFIX, createRequest(step.backupTarget(), true, feedId));
             }
         }
-        List<String> revisedIds = List.copyOf(revisions.keySet());
+        int revisedCount = revisions.size();
         batch.releases().stream()
                 .filter(feed -> feed.origin().equals(batch.origin()))
-                .forEach(feed -> revisions.put(feed.feedId(), FeedRevision.RELEASE));
+                .forEach(feed -> revisions.put(
+                        feed.feedId(), FeedRevision.RELEASE.withRevisionId(ReleaseHistory.RELEASE_REVISION_ID)));
+        // The ID is random, since each run compares anew.
         Group group = origin.reserveGroup(
-                ID_PREFIX + Lookups.computeHash(UUID.randomUUID().toString()), requests, revisions);
+                RowFeeds.GROUP_ID_PREFIX + Lookups.computeHash(UUID.randomUUID().toString()), requests, revisions);
         if (batch.steps().isEmpty() && group.refusal() != null) {
             throw new BrokerException(ReservationPrinter.describeRefusal(group.refusal()));
         }
@@ -197,19 +245,25 @@ final class BatchSender {
             }
         }
         Map<String, Feed> feedsById = Maps.uniqueIndex(group.feeds(), Feed::feedId);
-        for (String feedId : revisedIds) {
-            ScheduleRow row = Objects.requireNonNull(rowsById.get(feedId));
+        for (Step step : batch.steps()) {
+            if (step.feed() == null) {
+                continue;
+            }
+            String feedId = step.feed().feedId();
+            ScheduleRow row = step.row();
             Feed feed = feedsById.get(feedId);
             if (feed != null) {
                 results.addAll(BookingResult.listResults(row, feed));
             } else if (group.refusedFeedId() == null || feedId.equals(group.refusedFeedId())) {
-                results.add(BookingResult.of(row, group.refusal()));
+                results.addAll(BookingResult.listRefused(step, group.refusal()));
             } else {
                 results.addAll(BookingResult.listFailures(row, Outcome.SKIPPED, group.refusedFeedId() + " is refused"));
             }
         }
-        releasedCount.addAndGet(
-                group.outcome() == Reservation.Outcome.CONFIRMED ? revisions.size() - revisedIds.size() : 0);
+        if (group.outcome() == Reservation.Outcome.CONFIRMED) {
+            releasedCount.addAndGet(revisions.size() - revisedCount);
+            sendRemoteReleases(batch);
+        }
         return results;
     }
 
@@ -218,22 +272,30 @@ final class BatchSender {
         return (backup ? request.diverseFrom(feedId) : request.protectable(row.backup())).build();
     }
 
-    /** A sync skips the IDs that hold nothing any more. A run after a crash selects the same, so a request in transit is not doubled. */
+    /**
+     * A sync skips the IDs that hold nothing any more, and those of other rows. It leaves no unused ID behind, at which a lookup would
+     * stop. A run after a crash selects the same, so a request in transit is not doubled.
+     */
     private String selectFeedId(ScheduleRow row, BrokerClient origin) {
+        String originId = federation.findOrigin(row.source());
         return IntStream.iterate(0, retry -> retry + 1)
                 .mapToObj(retry -> Lookups.createRetryId(row.requestId(), retry))
-                .filter(id -> id.equals(row.requestId()) || !rowIds.contains(id))
-                .filter(id -> !sync || !isFinished(origin, id))
+                .filter(id -> id.equals(row.requestId()) || !originId.equals(originsByRowId.get(id)))
+                .filter(id -> !sync || !isUsedUp(origin, id, row.requestId()))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static boolean isFinished(BrokerClient origin, String requestId) {
+    private static boolean isUsedUp(BrokerClient origin, String requestId, String rowId) {
         try {
-            return origin.get(requestId)
-                    .filter(earlier -> earlier.outcome() != Reservation.Outcome.PENDING
-                            && !Lookups.fetchSuccessor(origin, requestId).isBooked())
-                    .isPresent();
+            Reservation earlier = origin.get(requestId).orElse(null);
+            if (earlier == null || earlier.outcome() == Reservation.Outcome.PENDING) {
+                return false;
+            }
+            return !Lookups.fetchSuccessor(origin, requestId).isBooked()
+                    || (!requestId.equals(rowId)
+                            && earlier.labels().containsKey(Labels.SCHEDULE)
+                            && !RowFeeds.isRetryOfRow(origin, requestId, rowId));
         } catch (WrittenOffException _) {
             return true;
         }

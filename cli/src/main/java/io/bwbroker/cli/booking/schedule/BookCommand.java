@@ -8,11 +8,10 @@ import io.bwbroker.cli.support.Futures;
 import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.cli.support.text.TimeOptions;
-import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.Feed;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
+import io.bwbroker.client.RetryRules;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +46,12 @@ import picocli.CommandLine.Spec;
 public final class BookCommand implements Callable<Integer> {
 
     private static final int MAX_ALTERNATIVES_COUNT = 5;
+
+    /** Bounds the comparisons of one run while another client keeps changing its feeds. */
+    private static final int MAX_PLAN_COUNT = 3;
+
+    /** {@code quotes} is empty unless the run has needed them. */
+    private record ReviewedPlan(Schedule schedule, BookingPlan plan, List<BookingResult> quotes) {}
 
     @Parameters(
             paramLabel = "FILE",
@@ -111,7 +117,7 @@ public final class BookCommand implements Callable<Integer> {
     private CommandSpec command = CommandSpec.create();
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
             throw new CommandException("--decimal-separator must be '.' or ',', but is '" + decimalSeparator + "'");
         }
@@ -127,31 +133,27 @@ public final class BookCommand implements Callable<Integer> {
             List<ScheduleRow> rows = parseRows(table, federation, errors);
             Set<String> rowIds = rows.stream().map(ScheduleRow::requestId).collect(Collectors.toSet());
             BookedFeeds booked;
+            PendingRequests pending;
             try {
                 Futures.awaitResult(origins);
                 rows = ScheduleValidator.resolveSites(rows, federation.getDirectory());
                 ScheduleValidator.validate(rows, federation, Instant.now(), errors);
+                pending = sync ? PendingRequests.awaitOutcomes(federation) : PendingRequests.NONE;
                 booked = BookedFeeds.fetch(rowIds, federation);
                 ScheduleValidator.validatePastRows(rows, booked, federation, Instant.now(), errors);
             } finally {
                 errors.listMessages().forEach(this::printNote);
             }
-            checkErrors(errors, booked.results().failures());
-            return bookRows(rows, rowIds, federation, booked);
+            checkErrors(errors, booked);
+            return bookRows(rows, rowIds, federation, booked, pending);
         }
     }
 
     private Schedule fetchSchedule(Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
-        String name =
-                scheduleName != null ? scheduleName : Schedule.findName(getFileStem(), rowIds, booked, federation);
-        List<Feed> deletedFeeds = new ArrayList<>();
-        if (sync) {
-            deletedFeeds.addAll(booked.fetchDeletedFeeds(name, federation));
-        }
-        if (sync && booked.streamAll().anyMatch(feed -> !feed.labels().containsKey(Labels.SCHEDULE))) {
-            deletedFeeds.addAll(EarlierResults.fetchDeletedFeeds(getResultsFile(".results.csv"), rowIds, federation));
-        }
-        return new Schedule(name, deletedFeeds);
+        var ownResults = new EarlierResults(file.resolveSibling(getFileStem() + ".results.csv"), rowIds, federation);
+        var earlierResults = resultsFile == null ? ownResults : new EarlierResults(resultsFile, rowIds, federation);
+        return new ScheduleFinder(getFileStem(), rowIds, booked, ownResults, federation)
+                .fetchSchedule(scheduleName, sync, earlierResults);
     }
 
     private Map<Column, String> parseHeadings() {
@@ -213,48 +215,50 @@ public final class BookCommand implements Callable<Integer> {
         return file.getFileName().toString().replaceFirst("(?i)\\.(csv|tsv|txt|xlsx|xlsm)$", "");
     }
 
-    private void checkErrors(RowErrors errors, Map<String, BrokerException> failures) {
+    private void checkErrors(RowErrors errors, BookedFeeds booked) {
         int errorCount = errors.listMessages().size();
         if (errorCount > 0) {
             throw new CommandException("%s has %s %s; nothing was booked"
                     .formatted(file, errorCount, errorCount == 1 ? "error" : "errors"));
         }
-        if ((sync || groupHeading != null) && !failures.isEmpty()) {
-            throw new CommandException(
-                    "nothing was booked, because %s did not answer and may hold rows of this schedule; run the command again"
-                            .formatted(String.join(", ", failures.keySet())));
+        if (sync || groupHeading != null) {
+            BookedFeeds.requireAnswers(booked.results());
         }
-        failures.values().forEach(failure -> printNote("warning: " + failure.getMessage()));
+        booked.results().failures().values().forEach(failure -> printNote("warning: " + failure.getMessage()));
     }
 
     private void printNote(String text) {
         command.commandLine().getErr().println(Formats.escapeControlCharacters(text));
     }
 
-    private int bookRows(List<ScheduleRow> rows, Set<String> rowIds, FederationClient federation, BookedFeeds booked) {
+    private int bookRows(
+            List<ScheduleRow> rows,
+            Set<String> rowIds,
+            FederationClient federation,
+            BookedFeeds booked,
+            PendingRequests pending) {
         PrintWriter output = command.commandLine().getOut();
         Path target = getResultsFile(dryRun ? ".quotes.csv" : ".results.csv");
         // The file is opened first, so that nothing is booked if it cannot be written.
         try {
             checkWritable(target);
-            var options = new ScheduleComparison.Options(getGroupLabel(), sync, overwrite, timeOptions.getZone());
-            Schedule schedule = fetchSchedule(rowIds, federation, booked);
-            BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
-            List<BookingResult> results = new ArrayList<>(plan.finalResults());
-            List<BookingResult> quotes = reviewPlan(plan, schedule, new PlanPreview(federation, plan, options));
-            ProgressBar progress = new ProgressBar(
-                    command.commandLine().getErr(), (int) plan.streamSteps().count());
-            BatchSender sender = new BatchSender(federation, sync, rowIds, progress::advance);
-            results.addAll(dryRun ? quotes : sender.applyPlan(plan));
-            progress.finish();
+            ReviewedPlan reviewed = createReviewedPlan(rows, rowIds, federation, booked);
+            BatchSender sender = new BatchSender(federation, sync, rows);
+            List<BookingResult> results = applyPlan(reviewed, sender);
+            for (int planCount = 1; planCount < MAX_PLAN_COUNT && sender.isPlanOutdated(); planCount++) {
+                output.println("Some feeds have changed during this run, so their rows are compared again.");
+                reviewed = createReviewedPlan(rows, rowIds, federation, BookedFeeds.fetch(rowIds, federation));
+                results = applyPlan(reviewed, sender);
+            }
             results.sort(Comparator.<BookingResult>comparingLong(
                             result -> result.row().number())
                     .thenComparing(BookingResult::backup));
             BookingReport report =
                     new BookingReport(results, federation.getDirectory().currency());
             report.printSummary(output, sync, getGroupLabel());
-            printAlternatives(results, federation, plan);
+            printAlternatives(results, federation, reviewed.plan());
             boolean complete = !sync || dryRun || sender.printCost(output);
+            complete &= !pending.printWarning(reviewed.schedule().name(), output);
             try (Writer resultsOutput = Files.newBufferedWriter(target)) {
                 report.writeResults(resultsOutput);
             }
@@ -268,19 +272,61 @@ public final class BookCommand implements Callable<Integer> {
         }
     }
 
-    /** Prints the plan of a sync, and throws unless it may be applied. Returns the quotes, if it needs any. */
-    private List<BookingResult> reviewPlan(BookingPlan plan, Schedule schedule, PlanPreview preview) {
+    private List<BookingResult> applyPlan(ReviewedPlan reviewed, BatchSender sender) {
+        BookingPlan plan = reviewed.plan();
+        List<BookingResult> results = new ArrayList<>(plan.finalResults());
+        ProgressBar progress = new ProgressBar(
+                command.commandLine().getErr(), (int) plan.streamSteps().count());
+        results.addAll(dryRun ? reviewed.quotes() : sender.applyPlan(plan, progress::advance));
+        progress.finish();
+        consent.markApplied();
+        return results;
+    }
+
+    /** Prints the plan of a sync, and throws unless it may be applied. A feed can change during a question, so it then compares again. */
+    private ReviewedPlan createReviewedPlan(
+            List<ScheduleRow> rows, Set<String> rowIds, FederationClient federation, BookedFeeds firstBooked) {
         PrintWriter output = command.commandLine().getOut();
-        List<BookingResult> quotes = dryRun || (sync && consent.isInteractive()) ? preview.fetchQuotes() : List.of();
-        if (!sync) {
-            plan.notes().forEach(this::printNote);
-            return quotes;
-        }
-        output.println(Formats.escapeControlCharacters("Schedule: " + schedule.name()));
-        if (preview.printPlan(output) && !dryRun) {
+        var options =
+                new ScheduleComparison.Options(getGroupLabel(), sync, overwrite, timeOptions.getZone(), Instant.now());
+        for (BookedFeeds booked = firstBooked; ; booked = BookedFeeds.fetch(rowIds, federation)) {
+            if (sync) {
+                booked.results().requireAll();
+            }
+            Schedule schedule = fetchSchedule(rowIds, federation, booked);
+            BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
+            if (consent.isApproved(plan, schedule)) {
+                return new ReviewedPlan(schedule, plan, List.of());
+            }
+            PlanPreview preview = new PlanPreview(federation, plan, options);
+            var reviewed = new ReviewedPlan(
+                    schedule, plan, dryRun || (sync && consent.isInteractive()) ? preview.fetchQuotes() : List.of());
+            if (!sync) {
+                plan.notes().forEach(this::printNote);
+                return reviewed;
+            }
+            output.println(
+                    consent.hasAnswer()
+                            ? "That plan was not applied, because its feeds have changed. The plan is now:"
+                            : Formats.escapeControlCharacters("Schedule: " + schedule.name()));
+            if (!preview.printPlan(output) || dryRun) {
+                return reviewed;
+            }
             consent.requireConsent(plan, schedule, output);
+            if (!consent.isInteractive() || hasSilentOrigin(federation)) {
+                return reviewed;
+            }
         }
-        return quotes;
+    }
+
+    /** An origin that has failed during the question must not stop the steps at the others. Their preconditions still protect the revisions. */
+    private static boolean hasSilentOrigin(FederationClient federation) {
+        return CompletableFuture.allOf(federation.listOrigins().stream()
+                        .map(origin -> federation.getClient(origin).getDirectoryAsync())
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, failure) -> failure != null)
+                .completeOnTimeout(true, RetryRules.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void printAlternatives(List<BookingResult> results, FederationClient federation, BookingPlan plan) {
@@ -296,7 +342,7 @@ public final class BookCommand implements Callable<Integer> {
                     String origin = federation.findOrigin(row.source());
                     boolean backup = result.backup();
                     String replacedId = plan.streamSteps()
-                            .filter(step -> step.target().equals(row))
+                            .filter(step -> step.row().requestId().equals(row.requestId()))
                             .flatMap(step -> Stream.ofNullable(step.feed()))
                             .flatMap(feed -> feed.reservations().stream())
                             .map(Reservation::requestId)

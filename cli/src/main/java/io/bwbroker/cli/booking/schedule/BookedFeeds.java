@@ -3,6 +3,8 @@ package io.bwbroker.cli.booking.schedule;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowFeeds;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
@@ -12,60 +14,78 @@ import io.bwbroker.client.FeedPage;
 import io.bwbroker.client.ReservationFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * The latest feed of each row at each origin, by the row's ID. An ID is unique per origin only, so a row whose source has
- * changed can have a feed at any of them. The outcome of an ID is final, so a row that is booked again after a refusal or
- * a release has a feed named {@code ID:r1}, {@code ID:r2} and so on.
+ * The feeds that each row has had at each origin, by the row's ID, newest first. An ID is unique per origin only, so a row whose
+ * source has changed can have a feed at any of them.
  *
- * @param otherFeeds the unfinished feeds without a row, for each origin whose listing was read to its end
+ * @param unfinishedFeeds all unfinished feeds, for each origin whose listing was read to its end
  */
-record BookedFeeds(OriginResults<Map<String, Feed>> results, Map<BrokerClient, List<Feed>> otherFeeds) {
+record BookedFeeds(OriginResults<Map<String, List<Feed>>> results, Map<BrokerClient, List<Feed>> unfinishedFeeds) {
     /** About as many lookups of a row cost as much as one page of the listing. */
     private static final int LOOKUPS_PER_PAGE = 25;
 
     static final int MAX_CONCURRENT_LOOKUPS = 32;
-
-    private static final Pattern RETRY_SUFFIX = Pattern.compile(":r\\d+$");
 
     static BookedFeeds fetch(Set<String> rowIds, FederationClient federation) {
         Map<BrokerClient, List<Feed>> others = new ConcurrentHashMap<>();
         return new BookedFeeds(federation.tryAllOrigins(origin -> fetchFeeds(origin, rowIds, others)), others);
     }
 
+    /** Throws unless every origin has answered. */
+    static void requireAnswers(OriginResults<?> results) {
+        if (!results.failures().isEmpty()) {
+            throw new CommandException(
+                    "nothing was booked, because %s did not answer and may hold rows of this schedule; run the command again"
+                            .formatted(String.join(", ", results.failures().keySet())));
+        }
+    }
+
+    static String createKey(Feed feed) {
+        return feed.origin() + "/" + feed.feedId();
+    }
+
     /** Returns the unfinished feeds of the schedule {@code name} that have no row. */
     List<Feed> fetchDeletedFeeds(String name, FederationClient federation) {
-        Set<String> listedKeys =
-                streamAll().map(feed -> feed.origin() + "/" + feed.feedId()).collect(Collectors.toSet());
+        Set<String> listedKeys = streamAll().map(BookedFeeds::createKey).collect(Collectors.toSet());
         ReservationFilter filter = ReservationFilter.ALL.withLabel(Labels.SCHEDULE, name);
         return federation
                 .callAllOrigins(origin -> Objects.requireNonNullElseGet(
-                        otherFeeds.get(origin), () -> origin.listFeeds(filter).toList()))
+                        unfinishedFeeds.get(origin),
+                        () -> origin.listFeeds(filter).toList()))
                 .values()
                 .stream()
                 .flatMap(List::stream)
                 .filter(feed ->
-                        Lookups.isUnfinished(feed) && name.equals(feed.labels().get(Labels.SCHEDULE)))
-                .filter(feed -> !listedKeys.contains(feed.origin() + "/" + feed.feedId()))
+                        Lookups.isReleasable(feed) && name.equals(feed.labels().get(Labels.SCHEDULE)))
+                .filter(feed -> !listedKeys.contains(createKey(feed)))
                 .toList();
     }
 
     Stream<Feed> streamAll() {
-        return results.values().values().stream().flatMap(feeds -> feeds.values().stream());
+        return results.values().values().stream()
+                .flatMap(feeds -> feeds.values().stream())
+                .flatMap(List::stream);
     }
 
     Stream<Feed> streamFeeds(String rowId) {
-        return results.values().values().stream().map(feeds -> feeds.get(rowId)).filter(Objects::nonNull);
+        return results.values().values().stream().flatMap(feeds -> feeds.getOrDefault(rowId, List.of()).stream());
+    }
+
+    /** Returns the last feed of the row at each origin. */
+    Stream<Feed> streamPresentFeeds(String rowId) {
+        return results.values().values().stream()
+                .flatMap(feeds -> feeds.getOrDefault(rowId, List.of()).stream().limit(1));
     }
 
     /** Returns whether every origin has answered that it has no feed for {@code rowId}. */
@@ -74,46 +94,49 @@ record BookedFeeds(OriginResults<Map<String, Feed>> results, Map<BrokerClient, L
     }
 
     /** Reads the listing only while that is cheaper than a lookup for each row, so a long history does not add to the cost. */
-    private static Map<String, Feed> fetchFeeds(
-            BrokerClient origin, Set<String> rowIds, Map<BrokerClient, List<Feed>> otherFeeds) {
-        List<Feed> others = new ArrayList<>();
+    private static Map<String, List<Feed>> fetchFeeds(
+            BrokerClient origin, Set<String> rowIds, Map<BrokerClient, List<Feed>> unfinishedFeeds) {
+        List<Feed> unfinished = new ArrayList<>();
         Map<String, String> rowIdsByRetryId = Maps.uniqueIndex(rowIds, rowId -> Lookups.createRetryId(rowId, 1));
-        Map<String, Feed> feeds = new HashMap<>();
+        Map<String, Feed> feedsById = new HashMap<>();
+        Set<String> retriedRowIds = new HashSet<>();
         String cursor = null;
         for (int pageIndex = 0; pageIndex < rowIds.size() / LOOKUPS_PER_PAGE; pageIndex++) {
             FeedPage page = origin.listFeedPage(ReservationFilter.ALL, cursor, BrokerClient.MAX_PAGE_SIZE);
             for (Feed feed : page.feeds()) {
-                String rowId = rowIds.contains(feed.feedId())
-                        ? feed.feedId()
-                        : rowIdsByRetryId.get(
-                                RETRY_SUFFIX.matcher(feed.feedId()).replaceFirst(":r1"));
-                if (rowId != null && isFeedOfRow(feed, rowId, rowIds)) {
-                    feeds.merge(rowId, feed, (first, second) -> first.isReleased() ? second : first);
-                } else if (Lookups.isUnfinished(feed)) {
-                    others.add(feed);
+                if (rowIds.contains(feed.feedId()) && RowFeeds.belongsToRow(origin, feed, feed.feedId())) {
+                    feedsById.put(feed.feedId(), feed);
                 }
+                Optional.ofNullable(rowIdsByRetryId.get(RowFeeds.getFirstRetryId(feed.feedId())))
+                        .ifPresent(retriedRowIds::add);
             }
+            page.feeds().stream().filter(Lookups::isReleasable).forEach(unfinished::add);
             cursor = page.next();
             if (cursor == null) {
-                otherFeeds.put(origin, others);
-                return feeds;
+                unfinishedFeeds.put(origin, unfinished);
+                break;
             }
         }
-        feeds.values().removeIf(Feed::isReleased);
+        Map<String, List<Feed>> feeds = new HashMap<>();
+        for (String rowId : rowIds) {
+            Feed feed = feedsById.get(rowId);
+            if ((feed != null && RowFeeds.hasPrimary(feed))
+                    || (unfinishedFeeds.containsKey(origin) && !retriedRowIds.contains(rowId))) {
+                feeds.put(rowId, Stream.ofNullable(feed).toList());
+            }
+        }
         Sets.difference(rowIds, feeds.keySet()).immutableCopy().stream()
                 .gather(Gatherers.mapConcurrent(
-                        MAX_CONCURRENT_LOOKUPS,
-                        rowId -> Lookups.findRowFeed(origin, rowId)
-                                .filter(feed -> isFeedOfRow(feed, rowId, rowIds))
-                                .map(feed -> Map.entry(rowId, feed))))
-                .flatMap(Optional::stream)
+                        MAX_CONCURRENT_LOOKUPS, rowId -> Map.entry(rowId, fetchRowFeeds(origin, rowId, rowIds))))
                 .forEach(entry -> feeds.put(entry.getKey(), entry.getValue()));
         return feeds;
     }
 
-    /** A desk may itself choose an ID that looks like a retry. */
-    private static boolean isFeedOfRow(Feed feed, String rowId, Set<String> rowIds) {
-        return feed.feedId().equals(rowId)
-                || (!rowIds.contains(feed.feedId()) && feed.labels().containsKey(Labels.SCHEDULE));
+    /** A feed without a stored row ID can pass for two rows. It then belongs to the one that has its ID. */
+    private static List<Feed> fetchRowFeeds(BrokerClient origin, String rowId, Set<String> rowIds) {
+        return RowFeeds.fetchFeeds(origin, rowId).reversed().stream()
+                .filter(feed -> feed.feedId().equals(rowId)
+                        || !(rowIds.contains(feed.feedId()) && RowFeeds.belongsToRow(origin, feed, feed.feedId())))
+                .toList();
     }
 }

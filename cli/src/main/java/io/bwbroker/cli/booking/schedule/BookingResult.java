@@ -1,6 +1,9 @@
 package io.bwbroker.cli.booking.schedule;
 
+import com.google.common.collect.Range;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowFeeds;
+import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Feed;
@@ -10,6 +13,7 @@ import io.bwbroker.client.Refusal;
 import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.WrittenOffException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -89,8 +93,17 @@ record BookingResult(
         return new BookingResult(row, backup, outcome, null, List.of(), List.of(), 0, null, detail);
     }
 
-    static BookingResult of(ScheduleRow row, @Nullable Refusal refusal) {
-        return new BookingResult(row, false, Outcome.REFUSED, null, List.of(), List.of(), 0, refusal, null);
+    /** Returns the results of a refused revision. If it needed only a backup, the primary is still booked as the row says. */
+    static List<BookingResult> listRefused(BookingPlan.Step step, @Nullable Refusal refusal) {
+        Feed feed = Objects.requireNonNull(step.feed());
+        ScheduleRow row = step.target();
+        BookedLeg primary = BookedLeg.of(feed, false);
+        boolean backup = row.backup()
+                && row.hasSameService(ScheduleRow.of(feed))
+                && primary.findGaps().isEmpty()
+                && !primary.isLeftBehind();
+        var refused = new BookingResult(row, backup, Outcome.REFUSED, null, List.of(), List.of(), 0, refusal, null);
+        return backup ? List.of(of(row, false, feed), refused) : List.of(refused);
     }
 
     /** Returns this result of a new primary, and that of its backup, which only a successful primary gets. */
@@ -116,24 +129,34 @@ record BookingResult(
         return listRoles(feed.backup(), backup -> of(row, backup, feed));
     }
 
+    /** A leg is confirmed, with the values that are booked, if it covers the remaining time of {@code feed} or of the file's {@code row}. */
     static BookingResult of(ScheduleRow row, boolean backup, Feed feed) {
-        String role = backup ? "backup" : "primary";
-        String health = feed.health().equals("ok") ? null : feed.feedId() + " is " + feed.health();
-        List<Reservation> parts = feed.reservations().stream()
-                .filter(part -> part.isBooked() && role.equals(part.role()))
-                .toList();
-        if (parts.isEmpty()) {
-            return of(row, backup, Outcome.RELEASED, "the " + role + " of " + feed.feedId() + " was released");
+        BookedLeg leg = BookedLeg.of(feed, backup);
+        String name = "the " + leg.getRole() + " of " + feed.feedId();
+        if (leg.parts().isEmpty()) {
+            return of(row, backup, Outcome.RELEASED, name + " was released");
         }
-        Reservation current = parts.stream()
-                .filter(part -> !"ended".equals(part.state()))
-                .findFirst()
-                .orElse(parts.getLast());
-        long totalMicros = parts.stream()
+        if (!leg.findGaps().isEmpty() && !leg.findGaps(row.start(), row.end()).isEmpty()) {
+            Range<Instant> gap = leg.findGaps().asRanges().iterator().next();
+            String error = "%s is not booked from %s to %s; --sync --overwrite books the row"
+                    .formatted(name, gap.lowerEndpoint(), gap.upperEndpoint());
+            return of(row, backup, leg.isLeftBehind() ? Outcome.CHANGED : Outcome.RELEASED, error);
+        }
+        Reservation current = leg.getCurrentPart();
+        long totalMicros = leg.parts().stream()
                 .mapToLong(part -> Objects.requireNonNullElse(part.totalMicros(), 0L))
                 .sum();
+        String health = feed.health().equals("ok") ? null : feed.feedId() + " is " + feed.health();
         return new BookingResult(
-                row, backup, Outcome.CONFIRMED, current, current.path(), current.hops(), totalMicros, null, health);
+                leg.applyBookedValues(row),
+                backup,
+                Outcome.CONFIRMED,
+                current,
+                current.path(),
+                current.hops(),
+                totalMicros,
+                null,
+                health);
     }
 
     /** Explains why {@code requestId}, which is used but is not the row's feed or backup, cannot book the row. */
@@ -145,11 +168,16 @@ record BookingResult(
             return of(row, backup, Outcome.WRITTEN_OFF, failure.getMessage());
         }
         if (earlier.outcome() == Reservation.Outcome.PENDING
-                || (earlier.isBooked() && !backup && earlier.feedId().equals(requestId))) {
+                || (earlier.isBooked()
+                        && !backup
+                        && earlier.feedId().equals(requestId)
+                        && RowLabel.hasRowId(earlier.labels(), row.requestId()))) {
             return of(row, backup, Outcome.UNKNOWN, "an earlier request with this request_id was still pending");
         }
         if (earlier.isBooked()) {
-            String error = requestId + " is part of the feed " + earlier.feedId() + "; use that ID, or a new one";
+            String error = earlier.feedId().equals(requestId)
+                    ? requestId + " is a feed that was not booked for this row; use a new request_id"
+                    : requestId + " is part of the feed " + earlier.feedId() + "; use that ID, or a new one";
             return of(row, backup, Outcome.CHANGED, error);
         }
         boolean sameValues = List.of(row.source(), row.destination(), row.mbps(), row.start(), row.end())
@@ -161,7 +189,7 @@ record BookingResult(
 
     /** Returns the ID in the results file. */
     String requestId() {
-        return row.requestId() + (backup ? ScheduleRow.BACKUP_SUFFIX : "");
+        return row.requestId() + (backup ? RowFeeds.BACKUP_SUFFIX : "");
     }
 
     boolean isSuccessful() {

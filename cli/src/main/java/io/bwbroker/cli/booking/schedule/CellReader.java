@@ -41,6 +41,12 @@ final class CellReader {
             errors.add(row.number(), name + " is empty", name + " is empty");
         } else if (cell.length() > MAX_CELL_LENGTH) {
             errors.addFormatted(row.number(), "%s is longer than %d characters", name, MAX_CELL_LENGTH);
+        } else if (row.getValue(table.header().getIndex(column)).display() == Row.Display.MISLEADING) {
+            errors.addFormatted(
+                    row.number(),
+                    "%s is ambiguous: it stores '%s', but its number format shows another value; change the format",
+                    name,
+                    cell);
         } else {
             try {
                 return parser.parse(cell);

@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -27,10 +29,7 @@ final class CsvFile {
         char bestDelimiter = ',';
         Header bestHeader = Header.find(Stream.empty(), headingsByColumn);
         for (char delimiter : DELIMITERS) {
-            CSVFormat lenientFormat =
-                    createFormat(delimiter).setLenientEof(true).get();
-            Header header =
-                    Header.find(parseRows(file, text, lenientFormat, Header.MAX_ROW_NUMBER).stream(), headingsByColumn);
+            Header header = Header.find(parseLeniently(file, text, delimiter, Header.MAX_ROW_NUMBER), headingsByColumn);
             if (header.listMissingColumns().size()
                     < bestHeader.listMissingColumns().size()) {
                 bestDelimiter = delimiter;
@@ -38,10 +37,53 @@ final class CsvFile {
             }
         }
         Table.checkHeader(file, bestHeader);
-        return Table.create(
-                bestDelimiter,
-                bestHeader,
-                parseRows(file, text, createFormat(bestDelimiter).get(), Long.MAX_VALUE));
+        List<CSVRecord> records =
+                parseRecords(file, text, createFormat(bestDelimiter).get(), Long.MAX_VALUE);
+        for (int index = 0; index < records.size(); index++) {
+            CSVRecord record = records.get(index);
+            long endPosition =
+                    index + 1 < records.size() ? records.get(index + 1).getCharacterPosition() : text.length();
+            checkQuotedLines(
+                    file,
+                    record,
+                    text.substring((int) record.getCharacterPosition(), (int) endPosition),
+                    bestDelimiter,
+                    bestHeader);
+        }
+        return Table.create(bestDelimiter, bestHeader, Lists.transform(records, CsvFile::createRow));
+    }
+
+    /** Throws if two stray quotation marks, such as ditto marks, have joined the line of a feed to {@code record}, which was read from {@code source}. */
+    private static void checkQuotedLines(Path file, CSVRecord record, String source, char delimiter, Header header) {
+        if (source.lines().limit(2).count() < 2) {
+            return;
+        }
+        int idIndex = header.getIndex(Column.REQUEST_ID);
+        String ownId = createRow(record).getCell(idIndex);
+        source.lines()
+                .flatMap(line -> Stream.of(line, line.replace('"', '\'')))
+                .flatMap(line -> parseLeniently(file, line, delimiter, 1))
+                .filter(row -> row.cells().size() >= header.getColumnCount() && header.resemblesFeed(row))
+                .map(row -> row.getCell(idIndex))
+                .filter(id -> !id.equals(ownId))
+                .findFirst()
+                .ifPresent(id -> {
+                    throw new CommandException(
+                            "%s: a quotation mark in row %d starts a cell that contains the line of '%s'; remove the mark, or write it as \"\"\"\""
+                                    .formatted(file, record.getRecordNumber(), id));
+                });
+    }
+
+    private static Stream<Row> parseLeniently(Path file, String text, char delimiter, long maxRowCount) {
+        return parseRecords(
+                        file, text, createFormat(delimiter).setLenientEof(true).get(), maxRowCount)
+                .stream()
+                .map(CsvFile::createRow);
+    }
+
+    private static Row createRow(CSVRecord record) {
+        return new Row(
+                record.getRecordNumber(), record.stream().map(Row.Value::create).toList());
     }
 
     private static String decodeText(byte[] content) throws IOException {
@@ -63,14 +105,9 @@ final class CsvFile {
                 .setTrailingData(true);
     }
 
-    private static List<Row> parseRows(Path file, String text, CSVFormat format, long maxRowCount) {
+    private static List<CSVRecord> parseRecords(Path file, String text, CSVFormat format, long maxRowCount) {
         try (CSVParser parser = CSVParser.parse(text, format)) {
-            return parser.stream()
-                    .limit(maxRowCount)
-                    .map(record -> new Row(
-                            record.getRecordNumber(),
-                            record.stream().map(Row.Value::create).toList()))
-                    .toList();
+            return parser.stream().limit(maxRowCount).toList();
         } catch (IOException | UncheckedIOException failure) {
             throw new CommandException(file + " has a quote that is not closed: " + failure.getMessage(), failure);
         }

@@ -2,9 +2,10 @@ package io.bwbroker.cli.booking.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.support.CommandException;
-import io.bwbroker.cli.support.text.Labels;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
 import java.io.IOException;
@@ -15,13 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** Reads the results file of the previous run, which is the only link from a schedule to bookings that lack its label. */
+/**
+ * The results file of the previous run, which is the only link from a schedule to bookings that lack its labels. It is read
+ * when first needed, and counts as empty unless it shares a row with the file. Thread-safe.
+ */
 final class EarlierResults {
     private static final CSVFormat FORMAT = CSVFormat.DEFAULT
             .builder()
@@ -29,45 +34,66 @@ final class EarlierResults {
             .setAllowMissingColumnNames(true)
             .get();
 
-    private EarlierResults() {}
+    private final Path file;
+    private final Set<String> rowIds;
+    private final FederationClient federation;
+    private final Supplier<Map<String, Map<String, String>>> resultsById = Suppliers.memoize(this::readResults);
 
-    /** Returns the unfinished feeds without a schedule that {@code resultsFile} lists, and that have no row any more. */
-    static List<Feed> fetchDeletedFeeds(Path resultsFile, Set<String> rowIds, FederationClient federation) {
-        return readReservationIds(resultsFile, rowIds).stream()
-                .map(id -> id.split("/", -1))
-                .filter(parts -> parts.length == 3)
-                .gather(Gatherers.mapConcurrent(
-                        BookedFeeds.MAX_CONCURRENT_LOOKUPS,
-                        parts -> Lookups.findFeed(federation.getClient(parts[0]), parts[2])))
+    EarlierResults(Path file, Set<String> rowIds, FederationClient federation) {
+        this.file = file;
+        this.rowIds = rowIds;
+        this.federation = federation;
+    }
+
+    /** Returns the unfinished feeds that the previous run has confirmed, and that have no row any more. */
+    List<Feed> fetchDeletedFeeds() {
+        return resultsById.get().keySet().stream()
+                .filter(id -> !rowIds.contains(id) && !rowIds.contains(id.replace(RowFeeds.BACKUP_SUFFIX, "")))
+                .gather(Gatherers.mapConcurrent(BookedFeeds.MAX_CONCURRENT_LOOKUPS, this::fetchConfirmedFeed))
                 .flatMap(Optional::stream)
-                .filter(feed -> Lookups.isUnfinished(feed)
-                        && !feed.labels().containsKey(Labels.SCHEDULE)
-                        && !rowIds.contains(feed.feedId()))
+                .filter(feed -> Lookups.isUnfinished(feed) && !rowIds.contains(feed.feedId()))
                 .distinct()
                 .toList();
     }
 
-    /** Returns the confirmed reservation IDs of the deleted rows, or none unless {@code resultsFile} shares a row with the file. */
-    private static Set<String> readReservationIds(Path resultsFile, Set<String> rowIds) {
-        if (!Files.isRegularFile(resultsFile)) {
-            return Set.of();
-        }
+    /** Returns whether the previous run has confirmed the row {@code rowId} at {@code origin}. */
+    boolean isConfirmedAt(String rowId, String origin) {
+        return getConfirmedReservationId(rowId).startsWith(origin + "/");
+    }
 
-        try (CSVParser parser = CSVParser.parse(resultsFile, UTF_8, FORMAT)) {
-            List<Map<String, String>> results =
-                    parser.stream().map(CSVRecord::toMap).toList();
-            return results.stream().noneMatch(result -> rowIds.contains(result.get("request_id")))
-                    ? Set.of()
-                    : results.stream()
-                            .filter(result -> "confirmed".equals(result.get("outcome")))
-                            .filter(result -> !rowIds.contains(
-                                    result.getOrDefault("request_id", "").replace(ScheduleRow.BACKUP_SUFFIX, "")))
-                            .map(result -> result.getOrDefault("reservation_id", ""))
-                            .collect(Collectors.toSet());
+    /** Returns whether the row or backup {@code id} was booked at the previous run, so that it can only have been released elsewhere. */
+    boolean isConfirmed(String id) {
+        return !getConfirmedReservationId(id).isEmpty();
+    }
+
+    /** Returns whether there was a previous run, and its file lacked the row {@code rowId}. */
+    boolean lacksRow(String rowId) {
+        return !resultsById.get().isEmpty() && !resultsById.get().containsKey(rowId);
+    }
+
+    private Optional<Feed> fetchConfirmedFeed(String id) {
+        String[] parts = getConfirmedReservationId(id).split("/", -1);
+        return parts.length == 3 ? Lookups.findFeed(federation.getClient(parts[0]), parts[2]) : Optional.empty();
+    }
+
+    private String getConfirmedReservationId(String id) {
+        Map<String, String> result = resultsById.get().getOrDefault(id, Map.of());
+        return "confirmed".equals(result.get("outcome")) ? result.getOrDefault("reservation_id", "") : "";
+    }
+
+    private Map<String, Map<String, String>> readResults() {
+        if (!Files.isRegularFile(file)) {
+            return Map.of();
+        }
+        try (CSVParser parser = CSVParser.parse(file, UTF_8, FORMAT)) {
+            Map<String, Map<String, String>> results = parser.stream()
+                    .map(CSVRecord::toMap)
+                    .collect(Collectors.toMap(
+                            result -> result.getOrDefault("request_id", ""), result -> result, (first, _) -> first));
+            return rowIds.stream().anyMatch(results::containsKey) ? results : Map.of();
         } catch (IOException | UncheckedIOException failure) {
             throw new CommandException(
-                    "cannot read the earlier results " + resultsFile + "; remove the file: " + failure.getMessage(),
-                    failure);
+                    "cannot read the earlier results " + file + "; remove the file: " + failure.getMessage(), failure);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.core.model.names.Identifiers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,6 +26,8 @@ final class Header {
 
     private static final Pattern PUNCTUATION = Pattern.compile("[\\s_*?:.-]");
     private static final Pattern QUALIFIER = Pattern.compile("[(\\[]([^()\\[\\]]*)[)\\]][ *?:]*$");
+
+    private static final Pattern TIME_OF_DAY = Pattern.compile("\\d[:.hT]\\d\\d");
 
     private final Row row;
     private final Map<Column, String> headingsByColumn;
@@ -89,6 +93,25 @@ final class Header {
     String getQualifier(Column column) {
         Matcher qualifier = QUALIFIER.matcher(getName(column));
         return qualifier.find() ? qualifier.group(1).strip() : "";
+    }
+
+    /** Returns the name of {@code column} without its qualifier. */
+    String getBaseName(Column column) {
+        return QUALIFIER.matcher(getName(column)).replaceFirst("");
+    }
+
+    boolean isSelectedByOption(Column column) {
+        return headingsByColumn.containsKey(column);
+    }
+
+    /** Returns whether {@code other} has an ID, two sites, and a bandwidth or a start under this header, as no title or note has. */
+    boolean resemblesFeed(Row other) {
+        Function<Column, String> getCell = column -> other.getCell(getIndex(column));
+        return Identifiers.isValidRequestId(getCell.apply(Column.REQUEST_ID))
+                && Stream.of(Column.SOURCE, Column.DESTINATION).map(getCell).noneMatch(String::isEmpty)
+                && (TIME_OF_DAY.matcher(getCell.apply(Column.START)).find()
+                        || (getCell.apply(Column.BANDWIDTH).matches("\\d.*")
+                                && !getCell.apply(Column.SOURCE).matches("\\d+")));
     }
 
     List<String> listMissingColumns() {

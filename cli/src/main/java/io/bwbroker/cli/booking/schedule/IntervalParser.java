@@ -4,11 +4,14 @@ import io.bwbroker.cli.support.text.InvalidValueException;
 import io.bwbroker.cli.support.text.Quantities;
 import io.bwbroker.cli.support.text.TimeParser;
 import io.bwbroker.cli.support.text.TimeText;
+import io.bwbroker.cli.support.text.Zones;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -21,8 +24,8 @@ final class IntervalParser {
     /** A longer one is more likely swapped times, or a missing PM. */
     private static final Duration MAX_IMPLICIT_OVERNIGHT_DURATION = Duration.ofHours(12);
 
-    private static final Pattern DURATION_UNIT =
-            Pattern.compile("(?:duration)?[\\s_(\\[-]*(h|hrs?|hours?|m|mins?|minutes?|s|secs?|seconds?)[)\\]]?");
+    private static final Pattern DURATION_UNIT = Pattern.compile(
+            "(?:duration|length)?[\\s_(\\[-]*(h|hrs?|hours?|m|mins?|minutes?|s|secs?|seconds?)[)\\] *?:.]*");
     /** Matches what a time column's name may have in brackets instead of a zone. */
     private static final Pattern ZONELESS_QUALIFIER =
             Pattern.compile("(?i)|local( time)?|24 ?h|[dmyhs]+([-/.: T]+[dmyhs]+)+");
@@ -39,6 +42,7 @@ final class IntervalParser {
     private final Header header;
     private final CellReader cells;
     private final TimeParser timeParser;
+    private final Map<Column, String> zonesByColumn = new EnumMap<>(Column.class);
     private final Set<Bound> earlierBounds = new HashSet<>();
 
     IntervalParser(Header header, CellReader cells, TimeParser timeParser) {
@@ -46,6 +50,7 @@ final class IntervalParser {
         this.cells = cells;
         this.timeParser = timeParser.observeDates(Stream.of(Column.START, Column.END, Column.DATE, Column.END_DATE)
                 .flatMap(cells::streamCells));
+        Stream.of(Column.values()).forEach(column -> zonesByColumn.computeIfAbsent(column, this::findColumnZone));
     }
 
     /** Returns null after an error. */
@@ -53,7 +58,7 @@ final class IntervalParser {
     Interval parseInterval(Row row) {
         Bound start = parseBound(row, Column.START, Column.DATE, null);
         if (cells.getCell(row, Column.END).isEmpty() && header.hasColumn(Column.DURATION)) {
-            Duration duration = cells.parseCell(row, Column.DURATION, this::parseDuration);
+            Duration duration = cells.parseCell(row, Column.DURATION, _ -> parseDuration(row));
             return start == null || duration == null
                     ? null
                     : new Interval(start.instant(), start.instant().plus(duration));
@@ -129,7 +134,7 @@ final class IntervalParser {
         if (time.zone() != null) {
             return time.zone();
         }
-        String columnZone = findColumnZone(column);
+        String columnZone = zonesByColumn.get(column);
         if (columnZone != null) {
             return columnZone;
         }
@@ -143,8 +148,8 @@ final class IntervalParser {
         if (local) {
             return null;
         }
-        return Stream.of(Column.START, Column.END, Column.DATE)
-                .flatMap(other -> Stream.ofNullable(findColumnZone(other)))
+        return Stream.of(Column.START, Column.END, Column.DATE, Column.END_DATE)
+                .flatMap(other -> Stream.ofNullable(zonesByColumn.get(other)))
                 .findFirst()
                 .orElse(null);
     }
@@ -154,7 +159,7 @@ final class IntervalParser {
         if (!ZONELESS_QUALIFIER.matcher(qualifier).matches()) {
             return qualifier;
         }
-        return header.getName(column).toLowerCase(Locale.ROOT).endsWith("utc") ? "UTC" : null;
+        return Zones.findZoneInHeading(header.getBaseName(column));
     }
 
     private Instant resolveEndWithoutDate(Bound start, TimeText time, @Nullable String zone)
@@ -190,10 +195,43 @@ final class IntervalParser {
         });
     }
 
-    private Duration parseDuration(String cell) throws InvalidValueException {
-        Matcher unit = DURATION_UNIT.matcher(header.getName(Column.DURATION).toLowerCase(Locale.ROOT));
-        boolean hasUnit = unit.matches();
-        if (hasUnit && !unit.group(1).startsWith("h") && cell.matches("\\d+:\\d+")) {
+    private Duration parseDuration(Row row) throws InvalidValueException {
+        Row.Value value = row.getValue(header.getIndex(Column.DURATION));
+        if (value.display() == Row.Display.TIME_ONLY) {
+            throw new InvalidValueException(
+                    "is ambiguous: its format hides the whole days; type it again, or format it as [h]:mm");
+        }
+        String unit = findDurationUnit(header.getName(Column.DURATION));
+        Duration duration = parseDuration(value.text(), unit);
+        if (unit.isEmpty() || header.isSelectedByOption(Column.DURATION)) {
+            return duration;
+        }
+        for (int index = 0; index < header.getColumnCount(); index++) {
+            String heading = header.getRow().getCell(index);
+            String otherUnit = findDurationUnit(heading);
+            String cell = row.getCell(index);
+            if (heading.length() > 1
+                    && !otherUnit.isEmpty()
+                    && !otherUnit.equals(unit)
+                    && cell.matches("[0.,:]*[1-9].*")
+                    && !parseDuration(cell, otherUnit).equals(duration)) {
+                throw new InvalidValueException(
+                        "is ambiguous beside %s '%s'; put the whole duration into one column, or pass --column duration=HEADING",
+                        heading, cell);
+            }
+        }
+        return duration;
+    }
+
+    /** Returns h, m or s, or the empty string if {@code heading} names no unit of time. */
+    private static String findDurationUnit(String heading) {
+        Matcher unit = DURATION_UNIT.matcher(heading.toLowerCase(Locale.ROOT));
+        return unit.matches() ? unit.group(1).substring(0, 1) : "";
+    }
+
+    private static Duration parseDuration(String cell, String unit) throws InvalidValueException {
+        boolean hasUnit = !unit.isEmpty();
+        if (hasUnit && !unit.equals("h") && cell.matches("\\d+:\\d+")) {
             throw new InvalidValueException("is ambiguous: it can be hours or minutes; write a plain number");
         }
         if (!cell.matches("[\\d.,]+")) {
@@ -202,7 +240,7 @@ final class IntervalParser {
         if (!hasUnit) {
             throw new InvalidValueException("has no unit; write 3h or 90m, or name the column 'duration (min)'");
         }
-        return Quantities.parseDuration(cell + unit.group(1));
+        return Quantities.parseDuration(cell + unit);
     }
 
     private static TimeText splitTime(String cell) throws InvalidValueException {

@@ -113,7 +113,7 @@ final class PlanPreview {
     private List<BookingResult> quoteStep(BrokerClient origin, Step step) {
         ScheduleRow row = step.target();
         if (step.feed() != null) {
-            return splitQuote(origin.quoteRevision(step.feed().feedId(), step.createRevision()), row, step.feed());
+            return splitQuote(origin.quoteRevision(step.feed().feedId(), step.createRevision()), step, step.feed());
         }
         BookingResult primary = !options.sync() && Lookups.isUsed(origin, row.requestId())
                 ? BookingResult.fetchEarlierResult(row, false, origin, row.requestId())
@@ -122,12 +122,13 @@ final class PlanPreview {
                         false,
                         origin.quote(
                                 row.createRequest().protectable(row.backup()).build()));
-        ReservationRequest.Builder backup = row.createRequest().diverseFromPath(primary.path());
-        return primary.addBackup(() -> recordQuote(row, true, origin.quote(backup.build())));
+        ReservationRequest.Builder backup = step.backupTarget().createRequest().diverseFromPath(primary.path());
+        return primary.addBackup(() -> recordQuote(step.backupTarget(), true, origin.quote(backup.build())));
     }
 
     /** A primary or backup for which nothing would be bought has its present result. */
-    private List<BookingResult> splitQuote(Quote quote, ScheduleRow row, Feed feed) {
+    private List<BookingResult> splitQuote(Quote quote, Step step, Feed feed) {
+        ScheduleRow row = step.target();
         BookingResult whole = recordQuote(row, false, quote);
         return !quote.available()
                 ? List.of(whole)
@@ -135,7 +136,9 @@ final class PlanPreview {
                     List<Quote> parts = quote.reservations().stream()
                             .filter(part -> "backup".equals(part.role()) == backup)
                             .toList();
-                    return parts.isEmpty() ? BookingResult.of(row, backup, feed) : BookingResult.of(row, backup, parts);
+                    return parts.isEmpty()
+                            ? BookingResult.of(step.row(), backup, feed)
+                            : BookingResult.of(row, backup, parts);
                 });
     }
 

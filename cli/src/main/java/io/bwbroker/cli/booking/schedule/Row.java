@@ -11,6 +11,10 @@ record Row(long number, List<Value> values) {
         PLAIN,
         /** All or part of the text is struck through. */
         STRUCK,
+        /** A rule of conditional formatting that cannot be evaluated may strike the text through. */
+        MAYBE_STRUCK,
+        /** The format scales the number without naming a unit, or hides the hours of a time. */
+        MISLEADING,
         /** A formula whose stored result is absent or a placeholder. */
         UNCALCULATED,
         /** The format shows a time of day, and hides the date or the whole days. */

@@ -5,11 +5,10 @@ import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Batch;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
+import io.bwbroker.cli.booking.schedule.RowComparison.Decision;
 import io.bwbroker.cli.support.text.Labels;
-import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Feed;
-import io.bwbroker.client.Reservation;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -34,13 +33,16 @@ final class ScheduleComparison {
      * @param sync without it, the plan only adds
      * @param overwrite also undoes the changes that were made elsewhere
      * @param zone that of the times in messages
+     * @param now the time that divides the past from the remaining time
      */
-    record Options(@Nullable String groupLabel, boolean sync, boolean overwrite, ZoneId zone) {}
+    record Options(@Nullable String groupLabel, boolean sync, boolean overwrite, ZoneId zone, Instant now) {
+        @Nullable
+        String findGroup(Map<String, String> labels) {
+            return groupLabel == null ? null : labels.get(groupLabel);
+        }
+    }
 
     private record BatchKey(String origin, boolean grouped, String name) {}
-
-    /** A row has either a {@code step} or its {@code results}. */
-    private record Decision(ScheduleRow row, @Nullable Step step, List<BookingResult> results) {}
 
     private final FederationClient federation;
     private final BookedFeeds booked;
@@ -56,8 +58,13 @@ final class ScheduleComparison {
     }
 
     BookingPlan createPlan(List<ScheduleRow> rows) {
+        schedule.keptFeeds()
+                .forEach(feed ->
+                        notes.add("%s was added by another file, and stays booked; to release it, pass --schedule %s"
+                                .formatted(feed.feedId(), schedule.name())));
+        RowComparison comparison = new RowComparison(federation, booked, schedule, options, notes::add);
         Map<BatchKey, List<Decision>> decisionsByKey = rows.stream()
-                .gather(Gatherers.mapConcurrent(BookedFeeds.MAX_CONCURRENT_LOOKUPS, this::compareRow))
+                .gather(Gatherers.mapConcurrent(BookedFeeds.MAX_CONCURRENT_LOOKUPS, comparison::compareRow))
                 .collect(Collectors.groupingBy(
                         decision -> createKey(decision.row()), LinkedHashMap::new, Collectors.toList()));
         Map<String, List<BatchKey>> keysByGroup = decisionsByKey.keySet().stream()
@@ -71,17 +78,23 @@ final class ScheduleComparison {
         Map<BatchKey, List<Feed>> releasesByKey = new HashMap<>();
         for (Feed feed : schedule.deletedFeeds()) {
             // A deleted row of a group is released only with the group's other changes, preferably by the same origin.
-            BatchKey key = keysByGroup.getOrDefault(findGroup(feed.labels()), List.of()).stream()
-                    .max(Comparator.comparing(candidate -> candidate.origin().equals(feed.origin())))
-                    .orElse(new BatchKey(feed.origin(), false, feed.feedId()));
-            releasesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(feed);
-            decisionsByKey.putIfAbsent(key, List.of());
+            keysByGroup.getOrDefault(options.findGroup(feed.labels()), List.of()).stream()
+                    .max(Comparator.comparing((BatchKey key) -> decisionsByKey.getOrDefault(key, List.of()).stream()
+                                    .anyMatch(decision -> decision.step() != null))
+                            .thenComparing(key -> key.origin().equals(feed.origin())))
+                    .ifPresentOrElse(
+                            key -> releasesByKey
+                                    .computeIfAbsent(key, _ -> new ArrayList<>())
+                                    .add(feed),
+                            () -> batches.add(Batch.createRelease(feed)));
         }
         List<BookingResult> results = new ArrayList<>();
-        decisionsByKey.forEach(
-                (key, decisions) -> createBatch(key, decisions, releasesByKey.getOrDefault(key, List.of()), results)
-                        .ifPresent(batches::add));
-        long listedCount = booked.streamAll().filter(Lookups::isUnfinished).count();
+        decisionsByKey.forEach((key, decisions) ->
+                batches.addAll(createBatches(key, decisions, releasesByKey.getOrDefault(key, List.of()), results)));
+        long listedCount = booked.streamAll()
+                .filter(feed -> Lookups.isUnfinished(feed)
+                        && schedule.name().equals(feed.labels().getOrDefault(Labels.SCHEDULE, schedule.name())))
+                .count();
         return new BookingPlan(
                 batches,
                 results,
@@ -90,17 +103,10 @@ final class ScheduleComparison {
     }
 
     /** Adds the results of the rows that need no call to {@code results}. One failed row stops the whole batch. */
-    private Optional<Batch> createBatch(
+    private List<Batch> createBatches(
             BatchKey key, List<Decision> decisions, List<Feed> deletedFeeds, List<BookingResult> results) {
         List<Step> steps =
                 decisions.stream().map(Decision::step).filter(Objects::nonNull).toList();
-
-        if (steps.stream().mapToInt(step -> step.target().backup() ? 2 : 1).sum() > AppliedRow.MAX_COUNT_PER_GROUP) {
-            steps = steps.stream()
-                    .map(step ->
-                            new Step(step.target().withLabel(AppliedRow.LABEL, "none"), step.feed(), step.repairs()))
-                    .toList();
-        }
         decisions.forEach(decision -> results.addAll(decision.results()));
         // A sync leaves a feed that was released elsewhere out of its group.
         Optional<BookingResult> failure = decisions.stream()
@@ -111,162 +117,19 @@ final class ScheduleComparison {
             String cause =
                     failure.get().requestId() + " is " + failure.get().outcome().getLabel();
             steps.forEach(step -> results.addAll(BookingResult.listFailures(step.target(), Outcome.SKIPPED, cause)));
-            return Optional.empty();
+            return List.of();
         }
-        Stream<Feed> movedFeeds = decisions.stream()
-                .flatMap(decision -> booked.streamFeeds(decision.row().requestId()))
-                .filter(feed -> Lookups.isUnfinished(feed) && !feed.origin().equals(key.origin()));
-        List<Feed> releases = Stream.concat(deletedFeeds.stream(), movedFeeds).toList();
-        return steps.isEmpty() && releases.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Batch(key.origin(), key.grouped(), steps, releases));
+        List<Feed> releases = Stream.concat(
+                        deletedFeeds.stream(), decisions.stream().flatMap(decision -> decision.releases().stream()))
+                .toList();
+        return steps.isEmpty()
+                ? releases.stream().map(Batch::createRelease).toList()
+                : List.of(new Batch(key.origin(), key.grouped() || !releases.isEmpty(), steps, releases));
     }
 
     private BatchKey createKey(ScheduleRow row) {
-        String group = findGroup(row.labels());
+        String group = options.findGroup(row.labels());
         return new BatchKey(
                 federation.findOrigin(row.source()), group != null, group == null ? row.requestId() : group);
-    }
-
-    private @Nullable String findGroup(Map<String, String> labels) {
-        return options.groupLabel() == null ? null : labels.get(options.groupLabel());
-    }
-
-    private Decision compareRow(ScheduleRow row) {
-        String origin = federation.findOrigin(row.source());
-        // After an interrupted move, a sync takes the feed at the row's origin, and a plain run reports the other.
-        Feed feed = booked.streamFeeds(row.requestId())
-                .filter(candidate ->
-                        !candidate.isReleased() || candidate.origin().equals(origin))
-                .min(Comparator.comparing(Feed::isReleased)
-                        .thenComparing(candidate -> candidate.origin().equals(origin) != options.sync()))
-                .orElse(null);
-        if (feed == null && !booked.results().failures().isEmpty()) {
-            String origins = String.join(", ", booked.results().failures().keySet());
-            return rejectRow(row, Outcome.NOT_SENT, origins + " did not answer, and may have booked this request_id");
-        }
-        if (feed == null) {
-            // A single request is idempotent, but a new group cannot have a member of an earlier one.
-            BrokerClient client = federation.getClient(origin);
-            return !options.sync() && createKey(row).grouped() && Lookups.isUsed(client, row.requestId())
-                    ? new Decision(
-                            row, null, List.of(BookingResult.fetchEarlierResult(row, false, client, row.requestId())))
-                    : planStep(row, row, null, false);
-        }
-        AppliedRow applied = AppliedRow.of(feed);
-        if (feed.isReleased()) {
-            boolean booksAgain = options.sync()
-                    && row.end().isAfter(Instant.now())
-                    && (options.overwrite()
-                            || applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS)
-                            || feed.changedBy().startsWith(BatchSender.ID_PREFIX)
-                            || isTerminated(feed, feed.feedId()));
-            String error =
-                    feed.feedId() + " was released; to book it again, use a new request_id or --sync --overwrite";
-            return booksAgain ? planStep(row, row, null, false) : rejectRow(row, Outcome.RELEASED, error);
-        }
-        String owner = findOwner(feed);
-        if (!options.sync()) {
-            return compareWithoutChange(row, feed, applied, "run again with --sync");
-        }
-        if (!owner.equals(schedule.name())) {
-            String advice = "if the file replaces that schedule, pass --schedule " + owner;
-            notes.add("some rows belong to another schedule, which is neither changed nor released; " + advice);
-            return compareWithoutChange(row, feed, applied, "it belongs to another schedule; " + advice);
-        }
-        return compareWithChange(row, feed, applied, origin);
-    }
-
-    /** At most adds a backup that was never requested. {@code advice} ends the message about any other difference. */
-    private Decision compareWithoutChange(ScheduleRow row, Feed feed, AppliedRow applied, String advice) {
-        boolean extended = !applied.isEdited(row, List.of("end")) && feed.end().isAfter(row.end());
-        ScheduleRow current = ScheduleRow.of(feed)
-                .withEndAndBackup(extended ? row.end() : feed.end(), row.backup())
-                .withLabels(row.labels());
-        boolean differs =
-                !row.hasSameService(current) || applied.isEdited(row, List.of("max price", "reroute percent"));
-        String differences = differs ? row.describeDifferences(current, "%s %s, not %s", options.zone()) : "";
-        if (!differences.isEmpty()) {
-            return rejectRow(row, Outcome.CHANGED, feed.feedId() + " is booked with " + differences + "; " + advice);
-        }
-        List<BookingResult> results = new ArrayList<>(BookingResult.listResults(row, feed));
-        Reservation backup = feed.backup() ? results.getLast().reservation() : null;
-        if (backup != null && !row.backup()) {
-            String error = backup.reservationId() + " is booked, but the row asks for no backup; " + advice;
-            results.set(1, BookingResult.of(row, true, Outcome.CHANGED, error));
-        } else if (row.backup() && !feed.backup() && Lookups.isUnfinished(feed)) {
-            String backupId = feed.feedId() + ScheduleRow.BACKUP_SUFFIX;
-            BrokerClient origin = federation.getClient(feed.origin());
-            if (!Lookups.isUsed(origin, backupId)) {
-                return planStep(
-                        row,
-                        applied.mergeRow(row, ScheduleRow.of(feed)).withEndAndBackup(feed.end(), true),
-                        feed,
-                        false);
-            }
-            results.add(BookingResult.fetchEarlierResult(row, true, origin, backupId));
-        }
-        return new Decision(row, null, results);
-    }
-
-    private Decision compareWithChange(ScheduleRow row, Feed feed, AppliedRow applied, String origin) {
-        ScheduleRow current = ScheduleRow.of(feed);
-        ScheduleRow target = options.overwrite() ? row : applied.mergeRow(row, current);
-        if (!Lookups.isUnfinished(feed)) {
-            return target.hasSameService(current)
-                    ? new Decision(row, null, BookingResult.listResults(target, feed))
-                    : rejectRow(
-                            row, Outcome.CHANGED, feed.feedId() + " has ended and cannot change; use a new request_id");
-        }
-        if (row.backup() && !target.backup() && !isBackupCancelled(feed, applied)) {
-            target = target.withEndAndBackup(target.end(), true);
-        }
-        if (!target.hasSameService(row) || target.backup() != row.backup()) {
-            notes.add("%s was changed elsewhere, and keeps %s; --overwrite applies the row"
-                    .formatted(feed.feedId(), row.describeDifferences(target, "%s %s, not %s", options.zone())));
-        }
-        if (!feed.labels().containsKey(Labels.SCHEDULE)) {
-            notes.add(
-                    "some rows were booked without a schedule. Deleted rows of that kind stay booked unless the results file of their run lists them");
-        }
-        List<BookingResult> results = BookingResult.listResults(target, feed);
-        boolean repairs = results.stream()
-                .filter(result -> result.outcome() == Outcome.RELEASED)
-                .anyMatch(result ->
-                        isTerminated(feed, feed.feedId() + (result.backup() ? ScheduleRow.BACKUP_SUFFIX : "")));
-        boolean unchanged = !applied.isEdited(row, ScheduleRow.COLUMNS)
-                && feed.labels().containsKey(AppliedRow.LABEL)
-                && target.formatValues(options.zone()).equals(current.formatValues(options.zone()));
-        return unchanged && !repairs
-                ? new Decision(row, null, results)
-                : planStep(row, target, feed.origin().equals(origin) ? feed : null, repairs);
-    }
-
-    /** Returns whether the feed has no backup because the customer released it, and not because of a refusal. */
-    private boolean isBackupCancelled(Feed feed, AppliedRow applied) {
-        String backupId = feed.feedId() + ScheduleRow.BACKUP_SUFFIX;
-        BrokerClient origin = federation.getClient(feed.origin());
-        return applied.revised() || Lookups.findFeed(origin, backupId).isPresent();
-    }
-
-    private boolean isTerminated(Feed feed, String requestId) {
-        BrokerClient origin = federation.getClient(feed.origin());
-        return Lookups.findFeed(origin, requestId).isPresent()
-                && Lookups.fetchSuccessor(origin, requestId).disruptions().stream()
-                        .anyMatch(disruption -> disruption.type().equals("termination"));
-    }
-
-    private Decision planStep(ScheduleRow row, ScheduleRow target, @Nullable Feed feed, boolean repairs) {
-        ScheduleRow labelled = target.withLabel(Labels.SCHEDULE, findOwner(feed))
-                .withLabel(AppliedRow.LABEL, AppliedRow.of(row, feed != null).encodeLabel());
-        return new Decision(row, new Step(labelled, feed, repairs), List.of());
-    }
-
-    private String findOwner(@Nullable Feed feed) {
-        return feed == null ? schedule.name() : feed.labels().getOrDefault(Labels.SCHEDULE, schedule.name());
-    }
-
-    private static Decision rejectRow(ScheduleRow row, Outcome outcome, String error) {
-        return new Decision(row, null, BookingResult.listFailures(row, outcome, error));
     }
 }

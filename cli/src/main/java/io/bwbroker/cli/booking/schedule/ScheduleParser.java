@@ -1,5 +1,6 @@
 package io.bwbroker.cli.booking.schedule;
 
+import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.schedule.IntervalParser.Interval;
 import io.bwbroker.cli.support.text.InvalidValueException;
 import io.bwbroker.cli.support.text.Labels;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the rows of a table into feeds, and reports every error that can be found without the brokers. */
 final class ScheduleParser {
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub-?)?totals?:?");
-    private static final Pattern CANCELLED_STATUS = Pattern.compile("(?i)cancell?ed|postponed");
+    private static final Pattern CANCELLED_STATUS = Pattern.compile("(?is)cancell?ed\\b.*|postponed( *[^\\w ].*)?");
 
     /** Matches the label names that a reader would take for an instruction. As labels, they would have no effect. */
     private static final Pattern OPTION_NAME = Pattern.compile(
@@ -56,6 +57,16 @@ final class ScheduleParser {
     /** Returns the rows whose cells are all readable. */
     List<ScheduleRow> parseRows() {
         List<ScheduleRow> rows = new ArrayList<>();
+        for (Row row : table.titleRows()) {
+            if (table.header().resemblesFeed(row)) {
+                errors.addFormatted(
+                        row.number(),
+                        "it is a feed above the header in row %d; move the header above all feeds",
+                        table.header().getRow().number());
+            } else {
+                noteRows.add(row);
+            }
+        }
         for (Row row : table.rows()) {
             if (isNote(row)) {
                 noteRows.add(row);
@@ -92,7 +103,7 @@ final class ScheduleParser {
         return cells.listIgnoredColumns();
     }
 
-    /** Returns the headings, totals and footnotes that {@link #parseRows} skipped. */
+    /** Returns the titles, headings, totals and footnotes that {@link #parseRows} skipped. */
     List<Row> listNoteRows() {
         return noteRows;
     }
@@ -129,6 +140,13 @@ final class ScheduleParser {
                 errors.addFormatted(
                         row.number(),
                         "'%s' has strikethrough text; delete the text or the row, or remove the strikethrough",
+                        value.text());
+                return false;
+            }
+            if (value.display() == Row.Display.MAYBE_STRUCK) {
+                errors.addFormatted(
+                        row.number(),
+                        "conditional formatting may give '%s' strikethrough text, by a formula that book cannot evaluate; remove that rule, or save the sheet as CSV",
                         value.text());
                 return false;
             }
@@ -182,7 +200,7 @@ final class ScheduleParser {
         Long maxPriceMicros = cells.parseOptionalCell(row, Column.MAX_PRICE, this::parsePrice);
         Integer reroutePercent = cells.parseOptionalCell(row, Column.REROUTE_PERCENT, Quantities::parsePercent);
         if (requestId != null && registerRequestId(row, requestId) && backup) {
-            registerRequestId(row, requestId + ScheduleRow.BACKUP_SUFFIX);
+            registerRequestId(row, requestId + RowFeeds.BACKUP_SUFFIX);
         }
         if (interval != null && !interval.end().isAfter(interval.start())) {
             errors.addFormatted(row.number(), "end %s is not after start %s", interval.end(), interval.start());
@@ -212,7 +230,7 @@ final class ScheduleParser {
         if (firstRowNumber != null) {
             errors.add(
                     row.number(),
-                    requestId.endsWith(ScheduleRow.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
+                    requestId.endsWith(RowFeeds.BACKUP_SUFFIX) ? "duplicate of a backup" : "duplicate",
                     "request_id '%s' is a duplicate of row %d; give each feed its own ID"
                             .formatted(requestId, firstRowNumber));
         } else if (!Identifiers.isValidRequestId(requestId)) {

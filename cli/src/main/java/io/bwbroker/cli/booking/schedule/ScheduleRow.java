@@ -31,8 +31,6 @@ record ScheduleRow(
         @Nullable Long maxPriceMicros,
         @Nullable Integer reroutePercent,
         Map<String, String> labels) {
-    static final String BACKUP_SUFFIX = ":backup";
-
     /** What the carriers sell. */
     static final List<String> SERVICE_COLUMNS = List.of("source", "destination", "gbps", "start", "end");
 
@@ -41,9 +39,13 @@ record ScheduleRow(
             .toList();
 
     static ScheduleRow of(Feed feed) {
+        return of(0, feed.feedId(), feed);
+    }
+
+    static ScheduleRow of(long number, String requestId, Feed feed) {
         return new ScheduleRow(
-                0,
-                feed.feedId(),
+                number,
+                requestId,
                 feed.source(),
                 feed.destination(),
                 feed.mbps(),
@@ -106,6 +108,48 @@ record ScheduleRow(
                 labels);
     }
 
+    ScheduleRow withInterval(Instant newStart, Instant newEnd) {
+        return new ScheduleRow(
+                number,
+                requestId,
+                source,
+                destination,
+                mbps,
+                newStart,
+                newEnd,
+                backup,
+                maxPriceMicros,
+                reroutePercent,
+                labels);
+    }
+
+    ScheduleRow withMbps(long newMbps) {
+        return new ScheduleRow(
+                number,
+                requestId,
+                source,
+                destination,
+                newMbps,
+                start,
+                end,
+                backup,
+                maxPriceMicros,
+                reroutePercent,
+                labels);
+    }
+
+    /** Returns this row with the sites and the bandwidth that the backup of {@code feed} has of its own. */
+    ScheduleRow withBackupValues(Feed feed) {
+        return withSites(
+                        Objects.requireNonNullElse(feed.backupSource(), source),
+                        Objects.requireNonNullElse(feed.backupDestination(), destination))
+                .withMbps(Objects.requireNonNullElse(feed.backupMbps(), mbps));
+    }
+
+    boolean hasSameValues(ScheduleRow other) {
+        return formatValues(ZoneOffset.UTC).equals(other.formatValues(ZoneOffset.UTC));
+    }
+
     Duration getDuration() {
         return Duration.between(start, end);
     }
@@ -166,7 +210,7 @@ record ScheduleRow(
                 : revision.withReroutePercent(reroutePercent);
     }
 
-    /** Returns the values of {@link #COLUMNS}. {@link AppliedRow} stores them, so another format needs a new version there. */
+    /** Returns the values of {@link #COLUMNS}. {@link AppliedRow} hashes them, so another format needs a new version there. */
     List<String> formatValues(ZoneId zone) {
         return List.of(
                 source,

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** Checks rows against the directory, the credentials and the clock, so that no broker rejects one halfway through. */
 final class ScheduleValidator {
-    private static final Duration MAX_START_AGE = Duration.ofMinutes(15);
+    static final Duration MAX_START_AGE = Duration.ofMinutes(15);
     private static final int MAX_ADVANCE_YEARS = 2;
 
     private ScheduleValidator() {}

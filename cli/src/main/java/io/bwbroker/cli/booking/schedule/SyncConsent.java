@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +38,50 @@ final class SyncConsent {
                     "Let --sync release this many feeds or backups. Default: a fifth of the schedule, and at least 2.")
     private @Nullable Long maxReleaseCount;
 
+    private String abortMessage = "nothing was changed";
+    private Set<String> approvedEffects = Set.of();
+    private Map<String, String> approvedRisks = Map.of();
+
     boolean isInteractive() {
         return !confirmed;
     }
 
-    /** Throws unless the options or the user's answers allow all of {@code plan}. A feed that only moves to another origin is no release. */
+    /** Ends the consent for a plan. A further plan of the same run needs its own. */
+    void markApplied() {
+        approvedEffects = Set.of();
+        abortMessage = "nothing more was changed";
+    }
+
+    boolean hasAnswer() {
+        return !approvedEffects.isEmpty();
+    }
+
+    /** Returns whether the user has answered the questions for a plan with the same effects and risks. */
+    boolean isApproved(BookingPlan plan, Schedule schedule) {
+        return hasAnswer()
+                && approvedEffects.equals(plan.describeEffects())
+                && approvedRisks.equals(findRisks(plan, schedule));
+    }
+
+    /** Throws unless the options or the user's answers allow all of {@code plan}. */
     void requireConsent(BookingPlan plan, Schedule schedule, PrintWriter output) {
+        Map<String, String> risksByOption = findRisks(plan, schedule);
+        if (isInteractive()) {
+            requireAnswer("Apply this plan?", "--yes", output);
+            risksByOption.forEach((option, risk) -> requireAnswer(risk + ". Proceed?", option, output));
+            approvedEffects = plan.describeEffects();
+            approvedRisks = risksByOption;
+        } else if (!risksByOption.isEmpty()) {
+            throw new CommandException(abortMessage
+                    + ". %s. To apply it, add %s"
+                            .formatted(
+                                    String.join(". ", risksByOption.values()),
+                                    String.join(" ", risksByOption.keySet())));
+        }
+    }
+
+    /** Returns the risks of {@code plan} by the option that allows each. A feed that only moves to another origin is no release. */
+    private Map<String, String> findRisks(BookingPlan plan, Schedule schedule) {
         Map<String, String> risksByOption = new LinkedHashMap<>();
         List<String> runningIds = Stream.concat(
                         plan.listReleases().stream(),
@@ -73,13 +112,7 @@ final class SyncConsent {
                     "The plan releases %d of the schedule's %d feeds, or their backups; check that the file is complete"
                             .formatted(releaseCount, plan.feedCount()));
         }
-        if (isInteractive()) {
-            requireAnswer("Apply this plan?", "--yes", output);
-            risksByOption.forEach((option, risk) -> requireAnswer(risk + ". Proceed?", option, output));
-        } else if (!risksByOption.isEmpty()) {
-            throw new CommandException("nothing was changed. %s. To apply it, add %s"
-                    .formatted(String.join(". ", risksByOption.values()), String.join(" ", risksByOption.keySet())));
-        }
+        return risksByOption;
     }
 
     private static boolean isDisruptive(Step step) {
@@ -87,18 +120,19 @@ final class SyncConsent {
         ScheduleRow target = step.target();
         return feed != null
                 && (step.removesBackup()
+                        || (step.resetsBackup() && (feed.backupSource() != null || feed.backupDestination() != null))
                         || !target.source().equals(feed.source())
                         || !target.destination().equals(feed.destination())
                         || !target.start().equals(feed.start())
                         || target.end().isBefore(feed.end()));
     }
 
-    private static void requireAnswer(String question, String option, PrintWriter output) {
+    private void requireAnswer(String question, String option, PrintWriter output) {
         output.print(question + " [y/N] ");
         output.flush();
         String answer = IO.readln();
         if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-            throw new CommandException("nothing was changed; answer y, or pass " + option + ", to apply the plan");
+            throw new CommandException(abortMessage + "; answer y, or pass " + option + ", to apply the plan");
         }
     }
 }

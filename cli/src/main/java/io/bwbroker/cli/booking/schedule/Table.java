@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter the separator of cells; a comma for a workbook, whose numbers have a decimal point
  * @param rows each may have fewer or more cells than {@code header}
+ * @param titleRows the non-empty rows above {@code header}
  */
-record Table(char delimiter, Header header, List<Row> rows) {
+record Table(char delimiter, Header header, List<Row> rows, List<Row> titleRows) {
     static final int MAX_FILE_BYTES = 32 << 20;
 
     /**
@@ -43,20 +45,27 @@ record Table(char delimiter, Header header, List<Row> rows) {
             throw new CommandException(file + " does not exist", failure);
         } catch (IOException failure) {
             throw new CommandException("cannot read " + file + ": " + failure.getMessage(), failure);
+        } catch (OutOfMemoryError failure) {
+            // All that was read is unreachable here, so the heap has room for the message.
+            throw new CommandException(
+                    "%s needs more than the heap of %d MiB; split it, or set BWBROKER_OPTS=-Xmx4g"
+                            .formatted(file, Runtime.getRuntime().maxMemory() >> 20),
+                    failure);
         }
     }
 
-    /** Keeps those of {@code allRows} that follow {@code header} and are neither empty nor a repetition of it. */
+    /** Keeps those of {@code allRows} that are neither empty nor equal to {@code header}. */
     static Table create(char delimiter, Header header, List<Row> allRows) {
         Row headerRow = header.getRow();
+        Map<Boolean, List<Row>> rowsByIsBelow = allRows.stream()
+                .filter(row -> !row.isEmpty()
+                        && !row.removeTrailingEmptyCells().cells().equals(headerRow.cells()))
+                .collect(Collectors.partitioningBy(row -> row.number() > headerRow.number()));
         return new Table(
                 delimiter,
                 header,
-                allRows.stream()
-                        .filter(row -> row.number() > headerRow.number()
-                                && !row.isEmpty()
-                                && !row.removeTrailingEmptyCells().cells().equals(headerRow.cells()))
-                        .toList());
+                rowsByIsBelow.getOrDefault(true, List.of()),
+                rowsByIsBelow.getOrDefault(false, List.of()));
     }
 
     /** Throws unless {@code header}, the best in {@code file}, has all required columns. */

@@ -5,7 +5,6 @@ import io.bwbroker.cli.booking.schedule.Row.Display;
 import io.bwbroker.cli.booking.schedule.Row.Value;
 import io.bwbroker.cli.support.text.Characters;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -16,36 +15,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Converts a workbook's cells to text that keeps their whole value and does not depend on a locale. */
 final class WorkbookCells {
-    /** Spreadsheets keep 15 digits, and store 2.97 as 2.9700000000000002. */
-    private static final MathContext PRECISION = new MathContext(15);
-
     private static final int MAX_SCALE = 30;
     /** From this serial number on, a value with a time format also has a date. */
     private static final int MIN_DATE_SERIAL = 367;
 
-    /** Matches colours, locales, padding and further sections, but not the elapsed time {@code [h]}. */
-    private static final Pattern LAYOUT = Pattern.compile("(?i)\\[(?!(h+|m+|s+)])[^]]*]|[_*].|;.*");
+    /** Matches the text after a time format's codes if it changes the meaning, as in {@code hh:mm" UTC"}. */
+    private static final Pattern ZONE_SUFFIX =
+            Pattern.compile("\\(?([A-Z]{2,5}|Z|(UTC|GMT)?[+-]\\d[\\d:]*|[A-Za-z]+/[\\w/]+)\\)?");
 
-    private static final Pattern LITERAL = Pattern.compile("\"([^\"]*)\"|\\\\(.)");
-    private static final Pattern NUMBER_FORMAT =
-            Pattern.compile("((?:\"[^\"]*\"|\\\\.|[^0#?\"\\\\])*+)[#,?]*+(0*)[0#?,.]*(?:E[+-]0+)?(.*)");
-
-    private static final Pattern CURRENCY = Pattern.compile("\\[\\$([^]-]+)[^]]*]");
     private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4})_");
     private static final Pattern ISO_TIME =
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)?T?(?:(\\d\\d:[\\d:]+(?:\\.\\d{1,9})?)\\d*)?Z?");
     private static final LocalDate EPOCH = LocalDate.of(1899, 12, 30);
     private static final double SECONDS_PER_DAY = 86_400;
 
-    /** {@code timeCodes} are the lower-case codes of {@code format}, or null unless it shows a date or time. */
-    private record Style(String format, @Nullable String timeCodes, boolean struck) {}
+    private record Style(CellFormat format, boolean struck) {}
 
     /** {@code inheritsFont} says that some of {@code text} has the font of its cell. */
     private record Text(String text, boolean struck, boolean inheritsFont) {}
@@ -70,8 +59,9 @@ final class WorkbookCells {
                 .forEach(format -> formats.put(format.getNumber("numFmtId"), format.getAttribute("formatCode")));
         List<XmlElement> fonts = styleSheet.getChild("fonts").children();
         styles = styleSheet.getChild("cellXfs").children().stream()
-                .map(style -> createStyle(
-                        formats.computeIfAbsent(style.getNumber("numFmtId"), WorkbookCells::getBuiltInFormat),
+                .map(style -> new Style(
+                        CellFormat.parseFormat(
+                                formats.computeIfAbsent(style.getNumber("numFmtId"), WorkbookCells::getBuiltInFormat)),
                         !fonts.isEmpty() && isStruck(fonts.get(style.getNumber("fontId")))))
                 .toList();
         sharedStrings =
@@ -84,12 +74,12 @@ final class WorkbookCells {
         if (cell.hasChild("f") && (!calculated || !cell.hasChild("v") || (stored.isEmpty() && !type.equals("str")))) {
             return new Value("=" + cell.getChild("f").text(), Display.UNCALCULATED);
         }
-        Style style = styles.isEmpty() ? new Style("", null, false) : styles.get(cell.getNumber("s"));
+        Style style = styles.isEmpty() ? new Style(CellFormat.parseFormat(""), false) : styles.get(cell.getNumber("s"));
         if (cell.hasChild("is") || (type.equals("s") && !stored.isEmpty())) {
             Text text =
                     cell.hasChild("is") ? joinRuns(cell.getChild("is")) : sharedStrings.get(Integer.parseInt(stored));
             return new Value(
-                    text.text(),
+                    Characters.normalizeText(style.format().formatText(text.text())),
                     text.struck() || (text.inheritsFont() && style.struck()) ? Display.STRUCK : Display.PLAIN);
         }
         if (stored.isEmpty()) {
@@ -97,9 +87,9 @@ final class WorkbookCells {
         }
         Value value = switch (type) {
             case "", "n" -> readNumber(stored, style);
-            case "d" ->
-                readIsoTime(stored, Objects.requireNonNullElse(style.timeCodes(), stored.contains(":") ? "dh" : "d"));
+            case "d" -> readIsoTime(stored, style.format().sections().getFirst());
             case "b" -> Value.create(stored.equals("1") || stored.equals("true") ? "true" : "false");
+            case "str" -> Value.create(style.format().formatText(stored));
             default -> Value.create(stored);
         };
         return style.struck() ? new Value(value.text(), Display.STRUCK) : value;
@@ -122,7 +112,7 @@ final class WorkbookCells {
         return new Text(Characters.normalizeText(unescaped), struck, inheritsFont);
     }
 
-    private static boolean isStruck(XmlElement font) {
+    static boolean isStruck(XmlElement font) {
         return font.hasChild("strike") && font.getChild("strike").getFlag("val", true);
     }
 
@@ -130,19 +120,12 @@ final class WorkbookCells {
     private static String getBuiltInFormat(int id) {
         return switch (id) {
             case 9, 10 -> "0%";
-            case 18, 19, 20, 21, 32, 33, 45, 47, 75, 76, 78, 80 -> "h";
-            case 22, 77 -> "dh";
+            case 18, 19, 20, 21, 32, 33, 75, 76 -> "h";
+            case 45, 47, 78, 80 -> "ms";
+            case 22, 77 -> "ydh";
             case 46, 79 -> "[h]";
             default -> (id >= 14 && id <= 36) || (id >= 50 && id <= 58) || (id >= 71 && id <= 81) ? "d" : "";
         };
-    }
-
-    private static Style createStyle(String formatCode, boolean struck) {
-        String format = LAYOUT.matcher(CURRENCY.matcher(formatCode).replaceAll("\"$1\""))
-                .replaceAll("")
-                .replaceAll("(?i)general|@", "#");
-        String codes = LITERAL.matcher(format).replaceAll("").toLowerCase(Locale.ROOT);
-        return new Style(format, codes.matches("[^0#]*[dmyhs].*") ? codes : null, struck);
     }
 
     private Value readNumber(String stored, Style style) {
@@ -150,13 +133,27 @@ final class WorkbookCells {
         if (Math.abs(number.scale()) > MAX_SCALE) {
             return Value.create(stored);
         }
-        return style.timeCodes() != null && number.signum() >= 0
-                ? formatTime(number.doubleValue(), epoch, style.timeCodes())
-                : Value.create(formatNumber(number, style.format()));
+        CellFormat.Section section = style.format().selectSection(number);
+        if (!section.isTime()) {
+            return section.formatNumber(number);
+        }
+        return number.signum() < 0
+                ? Value.create(stored)
+                : appendZone(formatTime(number.doubleValue(), epoch, section.codes()), section);
+    }
+
+    private static Value appendZone(Value time, CellFormat.Section section) {
+        String suffix = section.literals().getLast().strip();
+        return section.codes().contains("h")
+                        && ZONE_SUFFIX.matcher(suffix).matches()
+                        && !suffix.matches("HRS?|HOURS|UHR|MINS?")
+                ? new Value(time.text() + " " + suffix, time.display())
+                : time;
     }
 
     /** The strict dialect stores times as ISO 8601 text, and a time of day without a date or with one in 1899. */
-    private static Value readIsoTime(String stored, String codes) {
+    private static Value readIsoTime(String stored, CellFormat.Section section) {
+        String codes = section.isTime() ? section.codes() : stored.contains(":") ? "ydh" : "d";
         Matcher parts = ISO_TIME.matcher(stored);
         if (!parts.matches()) {
             return Value.create(stored);
@@ -166,7 +163,7 @@ final class WorkbookCells {
                 : ChronoUnit.DAYS.between(EPOCH, LocalDate.parse(parts.group(1)));
         double seconds =
                 parts.group(2) == null ? 0 : LocalTime.parse(parts.group(2)).toNanoOfDay() / 1e9;
-        return formatTime(days + seconds / SECONDS_PER_DAY, EPOCH, codes);
+        return appendZone(formatTime(days + seconds / SECONDS_PER_DAY, EPOCH, codes), section);
     }
 
     /** {@code serial} counts the days since {@code epoch}. */
@@ -174,10 +171,14 @@ final class WorkbookCells {
         Duration time = Duration.ofSeconds(Math.round(serial * SECONDS_PER_DAY));
 
         if (serial < MIN_DATE_SERIAL) {
+            boolean showsDays = codes.matches(".*\\[.*|d+h.*");
+            boolean hidesHours = time.toHours() > 0 && codes.matches("[ms.0]+");
             return new Value(
                     String.format(
                             Locale.ROOT, "%02d:%02d:%02d", time.toHours(), time.toMinutesPart(), time.toSecondsPart()),
-                    time.toDays() > 0 && !codes.contains("[") ? Display.TIME_ONLY : Display.PLAIN);
+                    hidesHours
+                            ? Display.MISLEADING
+                            : time.toDays() > 0 && !showsDays ? Display.TIME_ONLY : Display.PLAIN);
         }
         Display display =
                 !codes.contains("h") ? Display.DATE_ONLY : codes.contains("d") ? Display.PLAIN : Display.TIME_ONLY;
@@ -187,24 +188,5 @@ final class WorkbookCells {
         return new Value(
                 dateTime.format(dateOnly ? DateTimeFormatter.ISO_LOCAL_DATE : DateTimeFormatter.ISO_LOCAL_DATE_TIME),
                 display);
-    }
-
-    /** Keeps the leading zeros and the text of {@code format}, since they can be part of an ID or be a unit. */
-    private static String formatNumber(BigDecimal number, String format) {
-        boolean percent = LITERAL.matcher(format).replaceAll("").contains("%");
-        BigDecimal rounded =
-                number.movePointRight(percent ? 2 : 0).round(PRECISION).stripTrailingZeros();
-        String digits = rounded.toPlainString();
-        Matcher parts = NUMBER_FORMAT.matcher(format);
-        if (!parts.matches() || number.signum() < 0) {
-            return digits;
-        }
-        int zeroCount = Math.max(
-                0, parts.group(2).length() - rounded.toBigInteger().toString().length());
-        return unquoteLiterals(parts.group(1)) + "0".repeat(zeroCount) + digits + unquoteLiterals(parts.group(3));
-    }
-
-    private static String unquoteLiterals(String format) {
-        return LITERAL.matcher(format).replaceAll("$1$2");
     }
 }

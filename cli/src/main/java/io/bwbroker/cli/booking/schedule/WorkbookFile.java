@@ -18,8 +18,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -30,10 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkbookFile {
     /** Formatting can extend a row to 16,384 empty cells. */
     private static final int MAX_COLUMN_COUNT = 256;
-
-    private static final Pattern REFERENCE = Pattern.compile("([A-Z]{1,3})(\\d{1,7})");
-
-    private record Position(int columnIndex, long rowNumber) {}
 
     private WorkbookFile() {}
 
@@ -73,8 +67,8 @@ final class WorkbookFile {
             paths.put(relationship.getAttribute("Type").replaceFirst(".*/", "/"), path);
         }
         XmlElement workbook = readPart(archive, workbookPath);
-        WorkbookCells cells = new WorkbookCells(
-                workbook, readPart(archive, paths.get("/styles")), readPart(archive, paths.get("/sharedStrings")));
+        XmlElement styleSheet = readPart(archive, paths.get("/styles"));
+        WorkbookCells cells = new WorkbookCells(workbook, styleSheet, readPart(archive, paths.get("/sharedStrings")));
         Map<String, Table> tablesByName = new LinkedHashMap<>();
         List<Header> headers = new ArrayList<>();
         for (XmlElement sheet : selectSheets(file, workbook.getChild("sheets").children(), options.sheetName())) {
@@ -85,7 +79,7 @@ final class WorkbookFile {
                 // Unlike in a CSV file, a cell beyond the header cannot be the result of a missing quote.
                 tablesByName.put(
                         sheet.getAttribute("name"),
-                        Table.create(',', header, readRows(worksheet, cells, header.getColumnCount())));
+                        Table.create(',', header, readRows(worksheet, styleSheet, cells, header.getColumnCount())));
             }
         }
         Table.checkHeader(file, Collections.min(headers, Header.BY_MISSING_COUNT));
@@ -124,7 +118,8 @@ final class WorkbookFile {
     }
 
     /** Returns the non-empty rows. The first cell of each merged range, which alone has a value, is copied to its other rows. */
-    private static List<Row> readRows(XmlElement worksheet, WorkbookCells cells, int columnCount) throws IOException {
+    private static List<Row> readRows(XmlElement worksheet, XmlElement styleSheet, WorkbookCells cells, int columnCount)
+            throws IOException {
         NavigableMap<Long, Row> rows = new TreeMap<>();
         streamRows(worksheet, cells, columnCount).filter(row -> !row.isEmpty()).forEach(row -> {
             rows.put(row.number(), row);
@@ -135,9 +130,7 @@ final class WorkbookFile {
         });
         int mergedCount = 0;
         for (XmlElement range : worksheet.getChild("mergeCells").children()) {
-            List<Position> corners = Stream.of(range.getAttribute("ref").split(":"))
-                    .map(WorkbookFile::parseReference)
-                    .toList();
+            List<CellPosition> corners = CellPosition.parseCorners(range.getAttribute("ref"));
             Row first = rows.get(corners.getFirst().rowNumber());
             int index = corners.getFirst().columnIndex();
             if (first != null && index < columnCount) {
@@ -151,6 +144,8 @@ final class WorkbookFile {
                 }
             }
         }
+        StrikeRule.readRules(worksheet, styleSheet)
+                .forEach(rule -> rows.values().forEach(row -> rule.markCells(row, rows)));
         return List.copyOf(rows.values());
     }
 
@@ -164,20 +159,12 @@ final class WorkbookFile {
                 String reference = cell.getAttribute("r");
                 index = reference.isEmpty()
                         ? index + 1
-                        : parseReference(reference).columnIndex();
+                        : CellPosition.parseReference(reference).columnIndex();
                 if (index < columnCount) {
                     values.set(index, cells.readValue(cell));
                 }
             }
             return new Row(lastNumber.updateAndGet(last -> Math.max(last + 1, row.getNumber("r"))), values);
         });
-    }
-
-    private static Position parseReference(String reference) {
-        Matcher parts = REFERENCE.matcher(reference);
-        Preconditions.checkArgument(parts.matches(), "the cell reference %s is not within A1:XFD1048576", reference);
-        return new Position(
-                parts.group(1).chars().reduce(0, (sum, letter) -> sum * 26 + letter - 'A' + 1) - 1,
-                Long.parseLong(parts.group(2)));
     }
 }

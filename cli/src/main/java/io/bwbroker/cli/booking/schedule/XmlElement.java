@@ -21,11 +21,15 @@ record XmlElement(String name, Map<String, String> attributes, List<XmlElement> 
 
     private static final long MAX_CHARACTER_COUNT = 256L << 20;
 
+    /** Excel allows 32,767 characters in a cell. */
+    static final int MAX_TEXT_LENGTH = 1 << 20;
+
     static XmlElement parseDocument(InputStream input) throws XMLStreamException {
         XMLInputFactory factory = new WstxInputFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(WstxInputProperties.P_MAX_CHARACTERS, MAX_CHARACTER_COUNT);
         factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_COUNT, MAX_COUNT);
+        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MAX_TEXT_LENGTH);
         return readContent(factory.createXMLStreamReader(input), "", Map.of())
                 .children()
                 .getFirst();

@@ -8,6 +8,7 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
 import io.bwbroker.client.Hop;
 import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,12 +17,16 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +53,9 @@ public final class Statement {
             BigInteger creditMicros,
             BigInteger netMicros) {}
 
+    /** What the charges and credits of a feed are dated and grouped by. */
+    private record Service(Instant start, Map<String, String> labels) {}
+
     private record Entry(
             Instant time, String reservationId, String carrier, String group, boolean credit, long micros) {}
 
@@ -61,24 +69,67 @@ public final class Statement {
         this.options = options;
     }
 
-    /** The listing's from and to select by feed time, not by billing time, so {@code listReservations} must not use them. */
     public void addFromOrigins(
             FederationClient federation, Function<BrokerClient, Stream<Reservation>> listReservations) {
         federation.callAllOrigins(origin -> {
-            listReservations.apply(origin).forEach(this::add);
+            listReservations
+                    .apply(origin)
+                    .forEach(part -> addReservation(part, new Service(part.start(), part.labels())));
             return this;
         });
     }
 
-    public synchronized void add(Reservation reservation) {
+    /** Adds the reservations whose labels, with those of their feed, match {@code labelFilter}. A null filter matches all. */
+    public void addFromOrigins(
+            FederationClient federation,
+            Collection<String> omittedOrigins,
+            @Nullable Predicate<Map<String, String>> labelFilter) {
+        List<BrokerClient> omittedClients =
+                omittedOrigins.stream().map(federation::getClient).toList();
+        federation.callAllOrigins(origin -> {
+            if (!omittedClients.contains(origin)) {
+                addFromOrigin(origin, labelFilter);
+            }
+            return this;
+        });
+    }
+
+    /** The listings' filters select by a reservation's own time and labels, so they are of no use here. */
+    private void addFromOrigin(BrokerClient origin, @Nullable Predicate<Map<String, String>> labelFilter) {
+        boolean needsFeeds = labelFilter != null
+                || options.byServiceDate()
+                || !List.of(CARRIER_GROUPING, DATE_GROUPING).contains(options.grouping());
+        Map<String, Service> servicesByFeedId = new HashMap<>();
+        if (needsFeeds) {
+            origin.listFeeds(ReservationFilter.ALL)
+                    .forEach(feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.labels())));
+        }
+        origin.list(ReservationFilter.ALL).forEach(reservation -> {
+            Service feed =
+                    servicesByFeedId.getOrDefault(reservation.feedId(), new Service(reservation.start(), Map.of()));
+            Map<String, String> labels = new HashMap<>(reservation.labels());
+            labels.putAll(feed.labels());
+            if (labelFilter == null || labelFilter.test(labels)) {
+                addReservation(reservation, new Service(feed.start(), labels));
+            }
+        });
+    }
+
+    private synchronized void addReservation(Reservation reservation, Service service) {
         boolean pending = reservation.outcome() == Reservation.Outcome.PENDING && !reservation.writtenOff();
         if (pending || "releasing".equals(reservation.state())) {
             unsettledCount++;
         }
         if (reservation.isConfirmed()) {
             for (Hop hop : reservation.hops()) {
-                addEntry(reservation.createdAt(), reservation, hop, false, hop.chargeMicros());
-                addEntry(reservation.releasedAt(), reservation, hop, true, reservation.findCreditMicros(hop));
+                addEntry(reservation.createdAt(), reservation, service, hop, false, hop.chargeMicros());
+                addEntry(
+                        reservation.findCreditTime(hop),
+                        reservation,
+                        service,
+                        hop,
+                        true,
+                        reservation.findCreditMicros(hop));
             }
         }
     }
@@ -127,18 +178,23 @@ public final class Statement {
     }
 
     private void addEntry(
-            @Nullable Instant billingTime, Reservation reservation, Hop hop, boolean credit, @Nullable Long micros) {
+            @Nullable Instant billingTime,
+            Reservation reservation,
+            Service service,
+            Hop hop,
+            boolean credit,
+            @Nullable Long micros) {
         if (billingTime == null || micros == null) {
             return;
         }
-        Instant time = options.byServiceDate() ? reservation.start() : billingTime;
+        Instant time = options.byServiceDate() ? service.start() : billingTime;
         if (!options.period().contains(time)) {
             return;
         }
         String group = switch (options.grouping()) {
             case CARRIER_GROUPING -> hop.domain();
             case DATE_GROUPING -> LocalDate.ofInstant(time, options.zone()).toString();
-            default -> Objects.requireNonNullElse(Labels.findValue(reservation.labels(), options.grouping()), "");
+            default -> Objects.requireNonNullElse(Labels.findValue(service.labels(), options.grouping()), "");
         };
         Entry entry = new Entry(time, reservation.reservationId(), hop.domain(), group, credit, micros);
         if (options.itemized()) {

@@ -1,10 +1,11 @@
 package io.bwbroker.cli.booking.statement;
 
 import io.bwbroker.cli.booking.LabelOptions;
+import io.bwbroker.cli.booking.SilentDomains;
 import io.bwbroker.cli.support.Connection;
 import io.bwbroker.cli.support.text.PeriodOptions;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.ReservationFilter;
+import io.bwbroker.client.RetryRules;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -45,8 +46,12 @@ public final class StatementCommand implements Callable<Integer> {
         Statement statement = new Statement(new Statement.Options(
                 periodOptions.parsePeriod(), byServiceDate, grouping, periodOptions.getZone(), itemized));
         try (FederationClient federation = connection.openFederation()) {
+            SilentDomains.printWarning(
+                    federation,
+                    RetryRules.RESPONSE_TIMEOUT,
+                    command.commandLine().getErr());
             statement.addFromOrigins(
-                    federation, origin -> labelOptions.listReservations(origin, ReservationFilter.ALL));
+                    federation, List.of(), labelOptions.parseLabels().isEmpty() ? null : labelOptions::matchesLabels);
             statement.write(
                     command.commandLine().getOut(), federation.getDirectory().currency());
         }

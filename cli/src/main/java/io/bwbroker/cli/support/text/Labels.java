@@ -1,5 +1,7 @@
 package io.bwbroker.cli.support.text;
 
+import com.google.common.collect.Maps;
+import io.bwbroker.core.model.feed.FeedEditor;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.Map;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and prints the labels of reservations. */
 public final class Labels {
     /** Starts the names of the labels that {@code book} sets for itself. */
-    public static final String RESERVED_PREFIX = "book.";
+    public static final String RESERVED_PREFIX = FeedEditor.RESERVED_LABEL_PREFIX;
 
     public static final String SCHEDULE = RESERVED_PREFIX + "schedule";
 
@@ -30,11 +32,14 @@ public final class Labels {
         return labels.getOrDefault(name, labels.get(normalizeName(name)));
     }
 
+    public static Map<String, String> removeReserved(Map<String, String> labels) {
+        return Maps.filterKeys(labels, name -> !name.startsWith(RESERVED_PREFIX));
+    }
+
     /** Omits the reserved labels. */
     public static String formatLabels(Map<String, String> labels) {
-        return new TreeMap<>(labels)
+        return new TreeMap<>(removeReserved(labels))
                 .entrySet().stream()
-                        .filter(label -> !label.getKey().startsWith(RESERVED_PREFIX))
                         .map(label -> label.getKey() + ":" + label.getValue())
                         .collect(Collectors.joining(", "));
     }

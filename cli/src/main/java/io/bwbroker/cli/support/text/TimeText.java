@@ -42,16 +42,21 @@ public record TimeText(
             .map(regex -> Pattern.compile(regex, Pattern.CASE_INSENSITIVE))
             .toList();
     private static final Pattern NOON = Pattern.compile("\\b(12(:00)? ?)?noon\\b", Pattern.CASE_INSENSITIVE);
-    private static final Pattern RANGE = Pattern.compile("(?<![T:\\d])(\\d\\d?):\\d\\d-(\\d\\d?)(:\\d\\d)?$");
+
+    /** Hardly anyone lives between this offset and UTC, so a smaller negative one is more likely the end of a range. */
+    private static final int MIN_COMMON_OFFSET_HOURS = 3;
+
+    /** Feeds last up to this long. */
+    private static final int MAX_OVERNIGHT_RANGE_HOURS = 4;
+
     private static final Pattern NEXT_DAY = Pattern.compile("(?i)(?<!UTC|GMT|UTC |GMT )\\+1\\)?$");
-    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
+    private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*:\\d\\d");
 
     /** Returns null if {@code text} has no time of day. */
     public static @Nullable TimeText split(String text) throws InvalidValueException {
         String normalized = NOON.matcher(Characters.normalizeText(text))
                 .replaceFirst("12:00 PM")
                 .replace('\u2212', '-');
-        checkNotRange(normalized);
         if (NEXT_DAY.matcher(normalized).find()) {
             throw new InvalidValueException(
                     "is ambiguous: +1 can be the next day or an offset; remove it, or write the offset as +01:00");
@@ -59,6 +64,7 @@ public record TimeText(
         for (Pattern pattern : PATTERNS) {
             Matcher match = pattern.matcher(normalized);
             if (match.matches()) {
+                checkNotRange(match);
                 return new TimeText(
                         findGroup(match, "date"),
                         parseTimeOfDay(match),
@@ -70,11 +76,22 @@ public record TimeText(
     }
 
     /** In 09:00-11:00, the second part can be an end or an offset. */
-    private static void checkNotRange(String text) throws InvalidValueException {
-        Matcher range = RANGE.matcher(text);
-        if (range.find()
-                && (Integer.parseInt(range.group(2)) >= Integer.parseInt(range.group(1))
-                        || !ISO_DATE.matcher(text).matches())) {
+    private static void checkNotRange(Matcher match) throws InvalidValueException {
+        String zone = match.group("zone");
+        if (zone == null || !zone.startsWith("-") || findGroup(match, "second") != null) {
+            return;
+        }
+        String beforeZone = match.group().substring(0, match.start("zone"));
+        // No range has a space only before its dash, a T, or a colon only in its start.
+        if (beforeZone.matches("(?i).*([ (=]|\\dT[\\d:]+)") || (beforeZone + zone).matches(".*:\\d\\d-\\d{4}")) {
+            return;
+        }
+        int startHour = parseNumber(match, "hour");
+        int endHour = Integer.parseInt(zone.replaceFirst("-(\\d\\d?).*", "$1"));
+        if (!ISO_TIME.matcher(beforeZone).matches()
+                || endHour >= startHour
+                || endHour < MIN_COMMON_OFFSET_HOURS
+                || endHour + 24 - startHour <= MAX_OVERNIGHT_RANGE_HOURS) {
             throw new InvalidValueException(
                     "is ambiguous: it can be a range or have an offset; write one time, and a space before an offset");
         }

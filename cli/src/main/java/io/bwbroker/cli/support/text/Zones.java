@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts local times to instants. */
-final class Zones {
+public final class Zones {
     /** Matches an offset, a zone ID or an abbreviation, but no word with which a date can start. */
     static final String REGEX = "(?:UTC|GMT)? ?[+-]\\d\\d?(?::?\\d\\d)?|[A-Z]+(?:/[A-Z_+\\d-]+)+"
             + "|(?!ON|MON|TUE|WED|THU|FRI|SAT|SUN|JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)[A-Z]{1,5}";
@@ -36,7 +36,18 @@ final class Zones {
 
     private static final List<String> SHARED_ABBREVIATIONS = List.of("CST", "CDT", "PST");
 
+    /** Abbreviations count only in capitals, since some are also words. */
+    private static final Pattern HEADING_ZONE = Pattern.compile(
+            "(?i:(?:UTC|GMT)(?: ?[+-]\\d[\\d:]*)?)(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+"
+                    + "|(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z])");
+
     private Zones() {}
+
+    /** Returns the zone that a column's heading such as "Start UTC*" or "KO CET" names, or null. */
+    public static @Nullable String findZoneInHeading(String heading) {
+        Matcher zone = HEADING_ZONE.matcher(heading.replace(".", ""));
+        return zone.find() ? zone.group() : null;
+    }
 
     /** Reads {@code localTime} in the zone that {@code zoneText} names, or if that is null, in {@code defaultZone}. */
     static Instant resolveTime(LocalDateTime localTime, @Nullable String zoneText, @Nullable ZoneId defaultZone)

@@ -11,9 +11,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dhatim.fastexcel.Workbook;
@@ -66,6 +69,10 @@ class PublishedSheetTest {
             start,Length | 2028-02-19 15:00,2h30 | 2028-02-19T15:00 | 2028-02-19T17:30
             Date,Kick-off,On air*,Off air* | 2028-02-19,15:00,14:00,17:30 | 2028-02-19T14:00 | 2028-02-19T17:30
             start,end | 2028-02-19 16:00 GMT+1,18:00 | 2028-02-19T15:00 | 2028-02-19T17:00
+            date,Start UTC*,End UTC: | 2028-07-19,15:00,17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
+            date,Start U.T.C. (hh:mm),End | 2028-07-19,15:00,17:00 | 2028-07-19T15:00 | 2028-07-19T17:00
+            start,Hours,Minutes | 2028-02-19 15:00,2.5,150 | 2028-02-19T15:00 | 2028-02-19T17:30
+            start,Hours,Minutes | 2028-02-19 15:00,0,45 | 2028-02-19T15:00 | 2028-02-19T15:45
             start,hours | 2028-02-19 15:00,2.5 | 2028-02-19T15:00 | 2028-02-19T17:30
             start,end,duration | 2028-02-19 15:00,18:00,90m | 2028-02-19T15:00 | 2028-02-19T18:00
             """)
@@ -88,6 +95,13 @@ class PublishedSheetTest {
             date,start,end       | 2028-02-19,TBC,TBC       | has no readable time of day
             date,start,duration  | 2028-02-19,09:00-11:00,2h | it can be a range
             date,start,end       | 2028-02-19,22:00,00:30 (+1) | can be the next day or an offset
+            date,start,duration  | 2028-02-19,0900-1100,2h | it can be a range
+            date,start,duration  | 2028-02-19,09.00-11:00,2h | it can be a range
+            date,start,duration  | 2028-02-19,7:30pm-10:30,3h | it can be a range
+            start,duration       | 2028-02-19 22:00-01:00,3h | it can be a range
+            start,duration       | 09:00-11:00 19 Feb 2028,2h | it can be a range
+            start,Hours,Minutes  | 2028-02-19 15:00,2,30    | is ambiguous beside Hours '2'
+            start,duration,status | 2028-02-19 15:00,2h,Cancelled - weather | its status is
             start,duration,status | 2028-02-19 15:00,2h,Cancelled | its status is 'Cancelled'
             start,duration       | 2028-02-19 15:00,3       | has no unit
             start,duration       | 2028-02-19 15:00,90:00   | is ambiguous
@@ -160,6 +174,45 @@ class PublishedSheetTest {
                 .singleElement()
                 .asString()
                 .startsWith("row 2: it has only 6 of the header's 7 cells");
+    }
+
+    @Test
+    void rejectsAFeedAboveTheHeaderButNoTitle() throws IOException {
+        parseText("Feed,Sites,,Rate,Times,\n1,2,3,4,5,6\nm1,a,b,6,%s\n%sstart,end\nm2,a,b,6,%1$s"
+                .formatted(TIMES, FEED_HEADER));
+
+        assertThat(errors.listMessages())
+                .singleElement()
+                .asString()
+                .startsWith("row 3: it is a feed above the header in row 4")
+                .doesNotContain("also");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 6})
+    void rejectsDittoMarksThatJoinTwoFeedsButNoNoteOfSeveralLines(int noteIndex) throws IOException {
+        BinaryOperator<String> addNote = (line, note) -> {
+            List<String> cells = new ArrayList<>(List.of(line.split(",")));
+            cells.add(noteIndex, note);
+            return String.join(",", cells) + "\r\n";
+        };
+        UnaryOperator<String> createText = note -> addNote.apply(FEED_HEADER + "start,end", "notes")
+                + addNote.apply("m1,a,b,6," + TIMES, note)
+                + addNote.apply("m2,a,b,6," + TIMES, note);
+
+        assertThat(parseText(createText.apply("\"truck\nAnn, Bo, Cy, Di, Ed, Flo, Gus, Hal\"")))
+                .hasSize(2);
+        assertThatThrownBy(() -> parseText(createText.apply("\""))).hasMessageContaining("a quotation mark in row 2");
+    }
+
+    @Test
+    void readsTheZoneOfASelectedHeading() throws IOException {
+        headingsByColumn = Map.of(Column.START, "KO CET");
+
+        assertThat(parseText(FEED_HEADER + "KO CET,hours\nm1,a,b,6,2028-02-19 15:00,2")
+                        .getFirst()
+                        .start())
+                .isEqualTo("2028-02-19T14:00:00Z");
     }
 
     @Test

@@ -48,10 +48,11 @@ class UnknownOutcomeTest {
         // A closed client opens no connection, and ends each call as a timeout does.
         federation.close();
 
-        var options = new ScheduleComparison.Options(null, sync, false, ZoneOffset.UTC);
-        BookingPlan plan = new ScheduleComparison(federation, booked, new Schedule("schedule", List.of()), options)
-                .createPlan(rows);
-        List<BookingResult> results = new BatchSender(federation, sync, Set.of(), () -> {}).applyPlan(plan);
+        var options = new ScheduleComparison.Options(null, sync, false, ZoneOffset.UTC, Instant.now());
+        var schedule = new Schedule(
+                "schedule", "", List.of(), List.of(), new EarlierResults(Path.of(""), Set.of(), federation));
+        BookingPlan plan = new ScheduleComparison(federation, booked, schedule, options).createPlan(rows);
+        List<BookingResult> results = new BatchSender(federation, sync, rows).applyPlan(plan, () -> {});
 
         var report = new BookingReport(results, "EUR");
         StringWriter output = new StringWriter();

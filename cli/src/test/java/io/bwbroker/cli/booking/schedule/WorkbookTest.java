@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.xml.XmlEscapers;
 import io.bwbroker.cli.support.text.TimeParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,9 @@ class WorkbookTest {
 
     private final RowErrors errors = new RowErrors();
     private String workbookProperties = "";
+    private String conditionalFormatting = "";
+    /** The number format of the style 98. */
+    private String formatCode = "General";
 
     @TempDir
     private Path directory;
@@ -96,6 +100,78 @@ class WorkbookTest {
         assertThat(describeFile(writeLastCell("backup", cell))).contains(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            [>=1000]0.0," Gbps";0" Mbps" | 50    | 50 Mbps
+            [>=1000]0.0," Gbps";0" Mbps" | 2970  | 2.97 Gbps
+            "FEED_"000                   | 7     | FEED_007
+            "A;B*"0                      | 7     | A;B*7
+            00\\-000                     | 1234  | 01-234
+            0\\ ##0                      | 2970  | 2970
+            `#\\ ##0`                    | 50    | 50
+            `#,##0.00`                   | 1250  | 1250
+            `# ?/?`                      | 2.5   | 2.5
+            0.00E+00                     | 6000  | 6000
+            0 Mbit/s                     | 50    | 50 Mbit/s
+            "yes";;"no"                  | 0     | no
+            _("$"* #,##0_);_("$"* \\(#,##0\\);_("$"* "-"_);_(@_) | 0 | $0
+            [Red][$EUR-407]\\ General    | 2.5   | EUR 2.5
+            hh:mm" UTC"                  | 0.625 | 15:00:00 UTC
+            hh:mm" Uhr"                  | 0.625 | 15:00:00
+            """)
+    void readsANumberAsItsFormatShowsIt(String code, String stored, String expected) throws IOException {
+        formatCode = code;
+
+        Table table =
+                Table.read(writeLastCell("notes", createCells("98=" + stored)), new Table.Options(null, Map.of()));
+
+        assertThat(table.rows().getFirst().cells().getLast()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0=6     | 20=0.125 | PT3H
+            0=6     | 46=1.125 | PT27H
+            0=6     | 20=1.125 | its format hides the whole days
+            0=6     | 45=0.125 | duration is ambiguous: it stores '03:00:00'
+            98=6000 | 20=0.125 | gbps is ambiguous: it stores '6000'
+            """)
+    void rejectsAFormatThatHidesPartOfAValue(String gbps, String duration, String expected) throws IOException {
+        formatCode = "0.0,";
+
+        assertThat(describeFile(writeWorkbook(
+                        "duration", createCells(gbps, "14=46816", "20=0.625") + "<c/>" + createCells(duration))))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            A2:H9 | dxfId='1' | $H2="OFF"                  | 'm1' has strikethrough text
+            A:H   | dxfId='1' | OR($H1="x", $D1>5)         | 'm1' has strikethrough text
+            H2    | dxfId='1' | NOT(ISERROR(SEARCH("of",H2))) | 'off' has strikethrough text
+            D1:D9 | dxfId='1' type='cellIs' operator='equal' | 6 | '6' has strikethrough text
+            A2:H9 | dxfId='1' | COUNTIF(Old!A:A,$A2)       | may give 'm1' strikethrough text
+            A2:H9 | dxfId='1' | $Z2="x"                    | may give 'm1' strikethrough text
+            A2:H9 | dxfId='1' | AND($H2="off",$D2>6)       | PT3H
+            A2:H9 | dxfId='1' | $H2="x"                    | PT3H
+            A2:H9 | dxfId='0' | $H2="off"                  | PT3H
+            A3:H9 | dxfId='1' | TRUE                       | PT3H
+            """)
+    void stopsAtAConditionalStrikethrough(String range, String attributes, String formula, String expected)
+            throws IOException {
+        conditionalFormatting =
+                "<conditionalFormatting sqref='%s'><cfRule %s><formula>%s</formula></cfRule></conditionalFormatting>"
+                        .formatted(range, attributes, formula);
+
+        assertThat(describeFile(writeLastCell("notes", createTextCells("off")))).contains(expected);
+    }
+
+    @Test
+    void rejectsAnOversizedCell() {
+        assertThatThrownBy(() -> parseFile(writeLastCell("notes", createTextCells("x".repeat(4 << 20)))))
+                .hasMessageContaining("limit (1048576)");
+    }
+
     @Test
     void readsAPercentageAsItIsShown() throws IOException {
         assertThat(parseFile(writeLastCell("Reroute %", createCells("9=0.5"))))
@@ -143,15 +219,26 @@ class WorkbookTest {
                 <Relationship Id='b' Type='x/styles' Target='/xl/styles.xml'/>
                 <Relationship Id='c' Type='x/sharedStrings' Target='strings.xml'/>""",
                 "styles.xml",
-                "<fonts><font/><font><strike/></font></fonts><cellXfs>" + styles + "</cellXfs>",
+                "<numFmts><numFmt numFmtId='98' formatCode='"
+                        + XmlEscapers.xmlAttributeEscaper().escape(formatCode) + "'/></numFmts>"
+                        + "<dxfs><dxf/><dxf><font><strike/></font></dxf></dxfs>"
+                        + "<fonts><font/><font><strike/></font></fonts><cellXfs>" + styles + "</cellXfs>",
                 "strings.xml",
                 "<si><r><rPr><strike/></rPr><t>1</t></r><r><t>2</t></r></si><si/><si><t>yes</t></si>",
                 "sheet.xml",
                 "<sheetData><row>%s</row><row>%s</row><row/></sheetData>"
-                        .formatted(
-                                createTextCells(
-                                        "id", "source", "destination", "gbps", "date", "start", "end", lastHeading),
-                                createTextCells("m1", "a", "b") + cellsFromGbps));
+                                .formatted(
+                                        createTextCells(
+                                                "id",
+                                                "source",
+                                                "destination",
+                                                "gbps",
+                                                "date",
+                                                "start",
+                                                "end",
+                                                lastHeading),
+                                        createTextCells("m1", "a", "b") + cellsFromGbps)
+                        + conditionalFormatting);
         Path file = directory.resolve("schedule.xlsx");
         try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(file))) {
             for (Map.Entry<String, String> part : parts.entrySet()) {

@@ -94,7 +94,7 @@ class DisruptionIT {
         run("reserve long" + FEED + "--duration 1h");
         run("reserve later" + FEED + "--duration 1h --start "
                 + Instant.now().truncatedTo(SECONDS).plus(1, DAYS));
-        Process controller = startController(log);
+        Process controller = startController(log, "echo");
         try {
             run("reserve short" + FEED + "--duration 5s --start "
                     + Instant.now().truncatedTo(SECONDS).plusSeconds(3));
@@ -103,7 +103,7 @@ class DisruptionIT {
             run("reserve cancelled" + FEED + "--duration 1h");
             run("release cancelled");
             run("reserve upgraded --replaces long --gbps 2");
-            controller = startController(log);
+            controller = startController(log, "echo");
             awaitText(log, "end s/jelvane/long");
         } finally {
             controller.destroyForcibly().waitFor();
@@ -116,6 +116,29 @@ class DisruptionIT {
                         "start s/jelvane/short 1000 st studio",
                         "start s/jelvane/upgraded 2000 st studio",
                         "end s/jelvane/long 1000 st studio");
+    }
+
+    @Test
+    void controllerKeepsAReplacedAllocationUntilItsReplacementHasStarted() throws Exception {
+        Path log = Files.createFile(directory.resolve("commands.log"));
+        Path command = Files.writeString(directory.resolve("provision"), """
+                #!/bin/sh
+                case "$1 $2" in "start "*/raised) mkdir "$0.failed" && exit 1 ;; esac
+                echo "$@"
+                """);
+        assertThat(command.toFile().setExecutable(true)).isTrue();
+        run("reserve running" + FEED + "--duration 1h");
+        Process controller = startController(log, command.toString());
+        try {
+            awaitText(log, "start s/jelvane/running");
+            run("reserve raised --replaces running --gbps 2");
+            awaitText(log, "end s/jelvane/running");
+        } finally {
+            controller.destroyForcibly().waitFor();
+            run("release running");
+        }
+
+        assertThat(log).content().containsSubsequence("start s/jelvane/raised", "end s/jelvane/running");
     }
 
     @Test
@@ -140,7 +163,7 @@ class DisruptionIT {
                 .contains("409");
     }
 
-    private Process startController(Path log) throws IOException {
+    private Process startController(Path log, String command) throws IOException {
         return new ProcessBuilder(
                         "python3",
                         "../examples/controller/controller.py",
@@ -151,7 +174,7 @@ class DisruptionIT {
                         "--state",
                         directory.resolve("controller.db").toString(),
                         "--",
-                        "echo")
+                        command)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();

@@ -15,6 +15,14 @@ final class InProcessCommand {
     private InProcessCommand() {}
 
     static CommandResult run(TestCluster cluster, int expectedExitCode, String commandLine) {
+        CommandResult result = run(cluster, commandLine);
+        assertThat(result.exitCode())
+                .as("%s%n%s%s", commandLine, result.stdout(), result.stderr())
+                .isEqualTo(expectedExitCode);
+        return result;
+    }
+
+    static CommandResult run(TestCluster cluster, String commandLine) {
         List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
         arguments.addAll(List.of("--dir", cluster.getDirectory().toString()));
         StringWriter stdout = new StringWriter();
@@ -23,7 +31,6 @@ final class InProcessCommand {
                 .setOut(new PrintWriter(stdout))
                 .setErr(new PrintWriter(stderr))
                 .execute(arguments.toArray(String[]::new));
-        assertThat(exitCode).as("%s%n%s%s", commandLine, stdout, stderr).isEqualTo(expectedExitCode);
         return new CommandResult(exitCode, stdout.toString(), stderr.toString());
     }
 }

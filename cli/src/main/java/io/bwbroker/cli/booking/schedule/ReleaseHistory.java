@@ -1,0 +1,119 @@
+package io.bwbroker.cli.booking.schedule;
+
+import com.google.common.base.Suppliers;
+import io.bwbroker.cli.booking.RowFeeds;
+import io.bwbroker.cli.booking.RowLabel;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
+import io.bwbroker.client.RejectedException;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds out from one origin what was released of a feed, and by whom. It fetches each listing at most once. Thread-safe. */
+final class ReleaseHistory {
+    /** The ID of the revision with which a sync releases a feed. It becomes the feed's {@code changed_by}. */
+    static final String RELEASE_REVISION_ID = RowFeeds.GROUP_ID_PREFIX + "release";
+
+    private final BrokerClient origin;
+    private final Supplier<Map<String, List<Reservation>>> releasedByFeedId = Suppliers.memoize(this::fetchReleased);
+    private final Supplier<Map<String, Long>> releaseSeqsByRequestId = Suppliers.memoize(this::fetchReleaseSeqs);
+
+    ReleaseHistory(BrokerClient origin) {
+        this.origin = origin;
+    }
+
+    /** Returns whether a sync has released the released {@code feed}, because its row was deleted or moved. */
+    boolean isReleasedBySync(Feed feed) {
+        if (feed.changedBy().equals(RELEASE_REVISION_ID)) {
+            return true;
+        }
+        if (!feed.changedBy().startsWith(RowFeeds.GROUP_ID_PREFIX)) {
+            return false;
+        }
+        // Release adc90eb named changes and releases alike. Repeating a revision has no effect, and needs the same
+        // body.
+        try {
+            return origin.reviseFeed(feed.feedId(), feed.changedBy(), FeedRevision.RELEASE)
+                            .refusal()
+                    == null;
+        } catch (RejectedException _) {
+            return false;
+        }
+    }
+
+    /** Returns whether a carrier has terminated the last released reservation of {@code feed} that matches {@code filter}. */
+    boolean isTerminated(Feed feed, Predicate<Reservation> filter) {
+        List<Reservation> released = streamParts(feed)
+                .filter(part -> !part.isBooked() && part.replacedBy() == null && filter.test(part))
+                .toList();
+        Instant lastTime = released.stream()
+                .map(Reservation::releasedAt)
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .orElse(Instant.MIN);
+        // Only the events order releases within one second. One that is not complete has no time and no event; the
+        // customer's then counts as later.
+        List<Reservation> latest = released.stream()
+                .filter(part -> part.releasedAt() == null || part.releasedAt().equals(lastTime))
+                .toList();
+        return latest.stream().anyMatch(ReleaseHistory::hasTermination)
+                && (latest.stream().allMatch(ReleaseHistory::hasTermination)
+                        || hasTermination(Collections.max(
+                                latest,
+                                Comparator.comparing(part -> releaseSeqsByRequestId
+                                        .get()
+                                        .getOrDefault(part.requestId(), hasTermination(part) ? 0 : Long.MAX_VALUE)))));
+    }
+
+    /** Returns an upper bound of the extra time of {@code feed}: all that was ever added to its primary. */
+    Duration computeMaxExtraTime(Feed feed) {
+        RowLabel.Lineage lineage = RowLabel.getLineage(feed.labels());
+        boolean inherited = lineage.firstGeneration() < lineage.generation();
+        return streamParts(feed)
+                .filter(part -> "primary".equals(part.role())
+                        && part.replaces() == null
+                        && (inherited || !part.requestId().equals(feed.feedId())))
+                .map(part -> Duration.between(part.start(), part.end()))
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private Stream<Reservation> streamParts(Feed feed) {
+        return Stream.concat(
+                feed.reservations().stream(), releasedByFeedId.get().getOrDefault(feed.feedId(), List.of()).stream());
+    }
+
+    private static boolean hasTermination(Reservation reservation) {
+        return reservation.disruptions().stream()
+                .anyMatch(disruption -> disruption.type().equals("termination"));
+    }
+
+    private Map<String, List<Reservation>> fetchReleased() {
+        return origin.list(new ReservationFilter(null, "released", null, null, Instant.now(), null))
+                .collect(Collectors.groupingBy(Reservation::feedId));
+    }
+
+    private Map<String, Long> fetchReleaseSeqs() {
+        Map<String, Long> seqs = new HashMap<>();
+        origin.getEvents()
+                .readPages(
+                        0,
+                        page -> page.events().stream()
+                                .filter(event ->
+                                        List.of("released", "terminated").contains(event.type()))
+                                .forEach(event -> seqs.putIfAbsent(event.requestId(), event.seq())));
+        return seqs;
+    }
+}

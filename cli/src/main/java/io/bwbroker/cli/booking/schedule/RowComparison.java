@@ -1,0 +1,399 @@
+package io.bwbroker.cli.booking.schedule;
+
+import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowFeeds;
+import io.bwbroker.cli.booking.RowLabel;
+import io.bwbroker.cli.booking.RowLabel.Lineage;
+import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
+import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.Reservation;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares single rows with their feeds. It changes nothing. Thread-safe. */
+final class RowComparison {
+    /**
+     * A row has either a {@code step} or its {@code results}.
+     *
+     * @param releases the row's other feeds, which are released once the row is booked
+     */
+    record Decision(ScheduleRow row, @Nullable Step step, List<BookingResult> results, List<Feed> releases) {}
+
+    private final FederationClient federation;
+    private final BookedFeeds booked;
+    private final Schedule schedule;
+    private final ScheduleComparison.Options options;
+    private final Consumer<String> noteListener;
+    private final Map<String, ReleaseHistory> historiesByOrigin = new ConcurrentHashMap<>();
+
+    RowComparison(
+            FederationClient federation,
+            BookedFeeds booked,
+            Schedule schedule,
+            ScheduleComparison.Options options,
+            Consumer<String> noteListener) {
+        this.federation = federation;
+        this.booked = booked;
+        this.schedule = schedule;
+        this.options = options;
+        this.noteListener = noteListener;
+    }
+
+    Decision compareRow(ScheduleRow row) {
+        String origin = federation.findOrigin(row.source());
+        List<Feed> feeds = listFeeds(row, origin);
+        if (feeds.stream().allMatch(Feed::isReleased)
+                && !booked.results().failures().isEmpty()) {
+            String origins = String.join(", ", booked.results().failures().keySet());
+            return rejectRow(row, Outcome.NOT_SENT, origins + " did not answer, and may have booked this request_id");
+        }
+        if (feeds.isEmpty()) {
+            // A single request is idempotent, but a new group cannot have a member of an earlier one.
+            BrokerClient client = federation.getClient(origin);
+            return !options.sync() && options.findGroup(row.labels()) != null && Lookups.isUsed(client, row.requestId())
+                    ? reportResults(row, List.of(BookingResult.fetchEarlierResult(row, false, client, row.requestId())))
+                    : planAddition(row, row, null, schedule.name(), List.of());
+        }
+        Feed feed = feeds.getFirst();
+        if (feed.isReleased()) {
+            return compareReleased(row, feed, origin);
+        }
+        List<Feed> otherFeeds =
+                feeds.stream().skip(1).filter(Lookups::isUnfinished).toList();
+        if (!options.sync()) {
+            return compareWithoutChange(row, feed, otherFeeds, "run again with --sync");
+        }
+        if (!findOwner(feed).equals(schedule.name())) {
+            String advice = "if the file replaces that schedule, pass --schedule " + findOwner(feed);
+            noteListener.accept(
+                    "some rows belong to another schedule, which is neither changed nor released; " + advice);
+            return compareWithoutChange(row, feed, otherFeeds, "it belongs to another schedule; " + advice);
+        }
+        if (!feed.origin().equals(origin)
+                && booked.streamFeeds(row.requestId())
+                        .anyMatch(other -> !other.isReleased() && other.origin().equals(origin))) {
+            return rejectRow(
+                    row, Outcome.CHANGED, origin + " has an unrelated feed with this request_id; use a new request_id");
+        }
+        return compareWithChange(row, feed, otherFeeds, origin);
+    }
+
+    /** Returns the feeds that may be the row's, the present one first. An ID is unique per origin only, so others can share it. */
+    private List<Feed> listFeeds(ScheduleRow row, String origin) {
+        // After an interrupted move, a sync takes the feed at the row's origin, and a plain run reports the other.
+        List<Feed> feeds = booked.streamFeeds(row.requestId())
+                .sorted(Comparator.comparing(Feed::isReleased)
+                        .thenComparing(
+                                feed -> !feed.isReleased() && feed.origin().equals(origin) != options.sync())
+                        .thenComparingInt(
+                                feed -> -RowLabel.getLineage(feed.labels()).generation())
+                        .thenComparing(Feed::createdAt, Comparator.reverseOrder()))
+                .toList();
+        List<Feed> ownFeeds =
+                feeds.stream().filter(feed -> isOwnFeed(row, feed)).toList();
+        if (ownFeeds.stream().anyMatch(feed -> !feed.isReleased())) {
+            return ownFeeds;
+        }
+        List<Feed> candidates = new ArrayList<>();
+        for (Feed feed : feeds) {
+            boolean mayHaveMoved = ownFeeds.isEmpty()
+                    && !feed.isReleased()
+                    && (!options.sync() || feed.labels().containsKey(Labels.SCHEDULE));
+            if (feed.origin().equals(origin) || ownFeeds.contains(feed) || mayHaveMoved) {
+                candidates.add(feed);
+            } else if (Lookups.isUnfinished(feed)) {
+                noteListener.accept("%s also has a feed %s, which is not of this schedule and stays booked"
+                        .formatted(feed.origin(), feed.feedId()));
+            }
+        }
+        return candidates;
+    }
+
+    private boolean isOwnFeed(ScheduleRow row, Feed feed) {
+        return feed.labels().containsKey(Labels.SCHEDULE)
+                ? findOwner(feed).equals(schedule.name())
+                : schedule.earlierResults().isConfirmedAt(row.requestId(), feed.origin());
+    }
+
+    private Decision compareReleased(ScheduleRow row, Feed feed, String origin) {
+        Decision staysReleased = rejectRow(
+                row,
+                Outcome.RELEASED,
+                feed.feedId() + " was released; to book it again, use a new request_id or --sync --overwrite");
+        if (!options.sync()) {
+            return feed.origin().equals(origin)
+                    ? staysReleased
+                    : planAddition(row, row, null, schedule.name(), List.of());
+        }
+        if (!row.end().isAfter(options.now()) && !feed.end().isAfter(options.now())) {
+            return staysReleased;
+        }
+        Decision addition = row.end().isAfter(options.now())
+                ? planAddition(row, row, null, schedule.name(), List.of())
+                : staysReleased;
+        if (options.overwrite() || getHistory(feed).isReleasedBySync(feed) || wasDeletedByLegacySync(row, feed)) {
+            return addition;
+        }
+        AppliedRow applied = findAppliedRow(row, feed);
+        boolean edited = applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS);
+        // Another schedule may have used the ID for something else.
+        if ((!edited || findOwner(feed).equals(schedule.name()))
+                && getHistory(feed).isTerminated(feed, _ -> true)) {
+            ScheduleRow target = mergeRow(row, feed, applied);
+            return target.end().isAfter(options.now())
+                    ? planAddition(row, target, feed, findOwner(feed), List.of())
+                    : staysReleased;
+        }
+        return edited ? addition : staysReleased;
+    }
+
+    /** The sync of afa51d9 released like any other client, so only its results show that the row was deleted. */
+    private boolean wasDeletedByLegacySync(ScheduleRow row, Feed feed) {
+        return !feed.labels().containsKey(RowLabel.NAME)
+                && schedule.earlierResults().lacksRow(row.requestId());
+    }
+
+    /** At most adds a backup that was never requested. {@code advice} ends the message about any other difference. */
+    private Decision compareWithoutChange(ScheduleRow row, Feed feed, List<Feed> otherFeeds, String advice) {
+        AppliedRow applied = findAppliedRow(row, feed);
+        boolean extended = !applied.isEdited(row, List.of("end")) && feed.end().isAfter(row.end());
+        ScheduleRow current = ScheduleRow.of(feed)
+                .withEndAndBackup(extended ? row.end() : feed.end(), row.backup())
+                .withLabels(row.labels());
+        ScheduleRow expected = skipMissedTime(row, feed);
+        boolean differs =
+                !expected.hasSameService(current) || applied.isEdited(row, List.of("max price", "reroute percent"));
+        String differences = differs ? expected.describeDifferences(current, "%s %s, not %s", options.zone()) : "";
+        if (!differences.isEmpty()) {
+            return rejectRow(row, Outcome.CHANGED, feed.feedId() + " is booked with " + differences + "; " + advice);
+        }
+        Feed backupFeed = findBackupFeed(feed, otherFeeds);
+        List<BookingResult> results = new ArrayList<>(listResults(row, feed, backupFeed));
+        Reservation backup = backupFeed.backup() ? results.getLast().reservation() : null;
+        if (backup != null && !row.backup()) {
+            String error = backup.reservationId() + " is booked, but the row asks for no backup; " + advice;
+            results.set(1, BookingResult.of(row, true, Outcome.CHANGED, error));
+        } else if (row.backup() && !backupFeed.backup() && Lookups.isUnfinished(feed)) {
+            String backupId = feed.feedId() + RowFeeds.BACKUP_SUFFIX;
+            BrokerClient origin = federation.getClient(feed.origin());
+            if (Lookups.isUsed(origin, backupId)) {
+                results.add(BookingResult.fetchEarlierResult(row, true, origin, backupId));
+            } else if (options.sync()) {
+                results.add(BookingResult.of(row, true, Outcome.CHANGED, feed.feedId() + " has no backup; " + advice));
+            } else {
+                // The row's other edits wait for a sync. For another schedule, the backup is a change that was made
+                // elsewhere.
+                ScheduleRow target = addLabels(
+                        ScheduleRow.of(row.number(), row.requestId(), feed).withEndAndBackup(feed.end(), true),
+                        findOwner(feed),
+                        findOwner(feed).equals(schedule.name()) ? applied.withBackup() : applied);
+                return new Decision(row, new Step(row, target, target, feed, false), List.of(), List.of());
+            }
+        }
+        return reportResults(row, results);
+    }
+
+    private Decision compareWithChange(ScheduleRow row, Feed feed, List<Feed> otherFeeds, String origin) {
+        AppliedRow applied = findAppliedRow(row, feed);
+        Feed backupFeed = findBackupFeed(feed, otherFeeds);
+        ScheduleRow current = ScheduleRow.of(feed);
+        ScheduleRow target = skipMissedTime(options.overwrite() ? row : mergeRow(row, feed, applied), feed);
+        if (!Lookups.isUnfinished(feed)) {
+            return target.hasSameService(current)
+                    ? reportResults(row, BookingResult.listResults(row, feed))
+                    : rejectRow(
+                            row, Outcome.CHANGED, feed.feedId() + " has ended and cannot change; use a new request_id");
+        }
+        if (!backupFeed.equals(feed)) {
+            target = target.withEndAndBackup(target.end(), row.backup());
+        }
+        ScheduleRow expected = skipMissedTime(row, feed);
+        if (!target.hasSameService(expected) || target.backup() != row.backup()) {
+            noteKeptValues(feed.feedId(), expected, target);
+        }
+        ScheduleRow backupTarget = createBackupTarget(target, feed);
+        if (!backupTarget.hasSameService(target)) {
+            noteKeptValues("the backup of " + feed.feedId(), target, backupTarget);
+        }
+        if (!feed.labels().containsKey(Labels.SCHEDULE)) {
+            noteListener.accept(
+                    "some rows were booked without a schedule. Deleted rows of that kind stay booked unless the results file of their run lists them");
+        }
+        if (!feed.origin().equals(origin)) {
+            return planAddition(
+                    row,
+                    target,
+                    feed,
+                    schedule.name(),
+                    Stream.concat(Stream.of(feed), otherFeeds.stream()).toList());
+        }
+        boolean repairs = needsRepair(feed, target, applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS));
+        if (!backupFeed.equals(feed) && row.backup() && target.hasSameService(current) && !repairs) {
+            return keepSeparateBackup(row, target.withEndAndBackup(target.end(), false), feed, backupFeed);
+        }
+        boolean unchanged = !applied.isEdited(row)
+                && LegacyRows.readAppliedRow(feed.labels(), row).isPresent()
+                && target.hasSameValues(current)
+                && backupTarget.hasSameService(target.withBackupValues(feed));
+        return unchanged && !repairs
+                ? new Decision(row, null, BookingResult.listResults(row, feed), otherFeeds)
+                : planRevision(row, target, feed, repairs, otherFeeds);
+    }
+
+    /** Release afa51d9 booked a lost primary again as a new feed, and left the backup in the old one. */
+    private static Feed findBackupFeed(Feed feed, List<Feed> otherFeeds) {
+        return otherFeeds.stream()
+                .filter(other -> !feed.backup() && other.origin().equals(feed.origin()) && !RowFeeds.hasPrimary(other))
+                .findFirst()
+                .orElse(feed);
+    }
+
+    /** Moving the backup into {@code feed} would buy it again, so that waits for an edit that does so anyway. */
+    private Decision keepSeparateBackup(ScheduleRow row, ScheduleRow target, Feed feed, Feed backupFeed) {
+        return target.hasSameValues(ScheduleRow.of(feed))
+                ? reportResults(row, listResults(row, feed, backupFeed))
+                : new Decision(
+                        row,
+                        planRevision(row, target, feed, false, List.of()).step(),
+                        List.of(BookingResult.of(row, true, backupFeed)),
+                        List.of());
+    }
+
+    private ScheduleRow mergeRow(ScheduleRow row, Feed feed, AppliedRow applied) {
+        ScheduleRow target = applied.mergeRow(row, feed, getHistory(feed));
+        return row.backup() && !target.backup() && !isBackupCancelled(feed, applied)
+                ? target.withEndAndBackup(target.end(), true)
+                : target;
+    }
+
+    /** Returns whether the feed has no backup because the customer released it, and not because of a refusal. */
+    private boolean isBackupCancelled(Feed feed, AppliedRow applied) {
+        String backupId = feed.feedId() + RowFeeds.BACKUP_SUFFIX;
+        return applied.label().backupSettled()
+                || Lookups.findFeed(federation.getClient(feed.origin()), backupId)
+                        .isPresent();
+    }
+
+    /**
+     * Returns whether a leg differs from the feed and is to be bought again. What the customer has released or left behind stays so
+     * until the row is {@code edited}. A repair covers all legs, so a primary that the customer has released prevents it.
+     */
+    private boolean needsRepair(Feed feed, ScheduleRow target, boolean edited) {
+        List<BookedLeg> legs = Stream.of(false, true)
+                .filter(backup -> !backup || (feed.backup() && target.backup()))
+                .map(backup -> BookedLeg.of(feed, backup))
+                .filter(leg -> leg.isLeftBehind() || !leg.findGaps().isEmpty())
+                .toList();
+        if (options.overwrite() || edited) {
+            return !legs.isEmpty();
+        }
+        return legs.stream()
+                .filter(leg -> !leg.findGaps().isEmpty() && (!leg.backup() || RowFeeds.hasPrimary(feed)))
+                .anyMatch(leg -> getHistory(feed).isTerminated(feed, leg::isMissing));
+    }
+
+    /** Nobody can book the past, so a feed that is on air matches a row that starts earlier. */
+    private ScheduleRow skipMissedTime(ScheduleRow row, Feed feed) {
+        return row.start().isBefore(feed.start())
+                        && !feed.start().isAfter(options.now())
+                        && row.end().isAfter(feed.start())
+                ? row.withInterval(feed.start(), row.end())
+                : row;
+    }
+
+    private AppliedRow findAppliedRow(ScheduleRow row, Feed feed) {
+        return LegacyRows.readAppliedRow(feed.labels(), row)
+                .orElseGet(() -> LegacyRows.reconstructAppliedRow(
+                        federation.getClient(feed.origin()), feed, row, schedule.earlierResults()));
+    }
+
+    /** {@code predecessor} is the feed that the new one continues, if any. A sync books only the remaining time again. */
+    private Decision planAddition(
+            ScheduleRow row, ScheduleRow target, @Nullable Feed predecessor, String owner, List<Feed> releases) {
+        int generation = booked.streamFeeds(row.requestId())
+                .mapToInt(feed -> RowLabel.getLineage(feed.labels()).generation() + 1)
+                .max()
+                .orElse(0);
+        Lineage first = predecessor == null
+                ? new Lineage(generation, generation, schedule.fileHash())
+                : RowLabel.getLineage(predecessor.labels());
+        Instant now = options.now().truncatedTo(ChronoUnit.SECONDS);
+        Instant earliestStart = generation == 0 ? now.minus(ScheduleValidator.MAX_START_AGE) : now;
+        boolean running = options.sync()
+                && target.start().isBefore(earliestStart)
+                && target.end().isAfter(now);
+        ScheduleRow labelled = addLabels(
+                running ? target.withInterval(now, target.end()) : target,
+                owner,
+                AppliedRow.of(
+                        row, new Lineage(generation, first.firstGeneration(), first.fileHash()), !target.backup()));
+        return new Decision(
+                row,
+                new Step(row, labelled, createBackupTarget(labelled, predecessor), null, false),
+                List.of(),
+                releases);
+    }
+
+    private Decision planRevision(
+            ScheduleRow row, ScheduleRow target, Feed feed, boolean repairs, List<Feed> releases) {
+        ScheduleRow labelled =
+                addLabels(target, findOwner(feed), AppliedRow.of(row, RowLabel.getLineage(feed.labels()), true));
+        return new Decision(
+                row, new Step(row, labelled, createBackupTarget(labelled, feed), feed, repairs), List.of(), releases);
+    }
+
+    /** Returns {@code target} with the values that the backup of {@code feed} was given elsewhere. */
+    private ScheduleRow createBackupTarget(ScheduleRow target, @Nullable Feed feed) {
+        if (feed == null || !target.backup() || options.overwrite()) {
+            return target;
+        }
+        ScheduleRow backup = target.withBackupValues(feed);
+        return feed.origin().equals(federation.findOrigin(target.source()))
+                ? backup
+                : backup.withSites(target.source(), backup.destination());
+    }
+
+    private static ScheduleRow addLabels(ScheduleRow target, String owner, AppliedRow applied) {
+        return target.withLabel(Labels.SCHEDULE, owner)
+                .withLabel(RowLabel.NAME, applied.label().encodeLabel());
+    }
+
+    private void noteKeptValues(String subject, ScheduleRow expected, ScheduleRow kept) {
+        noteListener.accept("%s was changed elsewhere, and keeps %s; --overwrite applies the row"
+                .formatted(subject, expected.describeDifferences(kept, "%s %s, not %s", options.zone())));
+    }
+
+    private ReleaseHistory getHistory(Feed feed) {
+        return historiesByOrigin.computeIfAbsent(
+                feed.origin(), origin -> new ReleaseHistory(federation.getClient(origin)));
+    }
+
+    private String findOwner(Feed feed) {
+        return feed.labels().getOrDefault(Labels.SCHEDULE, schedule.name());
+    }
+
+    private static List<BookingResult> listResults(ScheduleRow row, Feed feed, Feed backupFeed) {
+        return BookingResult.listRoles(
+                backupFeed.backup(), backup -> BookingResult.of(row, backup, backup ? backupFeed : feed));
+    }
+
+    private static Decision reportResults(ScheduleRow row, List<BookingResult> results) {
+        return new Decision(row, null, results, List.of());
+    }
+
+    private static Decision rejectRow(ScheduleRow row, Outcome outcome, String error) {
+        return reportResults(row, BookingResult.listFailures(row, outcome, error));
+    }
+}

@@ -1,0 +1,131 @@
+package io.bwbroker.cli.booking.schedule;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowLabel;
+import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.Reservation;
+import io.bwbroker.client.ReservationFilter;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the schedule that a file continues, and the feeds whose rows were deleted. When in doubt, it finds none. */
+final class ScheduleFinder {
+    private static final int MAX_STEM_LENGTH = 48;
+    private static final int HASH_LENGTH = 8;
+
+    private final Set<String> rowIds;
+    private final BookedFeeds booked;
+    private final FederationClient federation;
+    private final String fileHash;
+    private final String prefix;
+    private final String legacyPrefix;
+    private final Supplier<Set<String>> formerFeedKeys;
+
+    /** {@code ownResults} are those in the file's default results file. Several files may share that of {@code --results}. */
+    ScheduleFinder(
+            String fileStem,
+            Set<String> rowIds,
+            BookedFeeds booked,
+            EarlierResults ownResults,
+            FederationClient federation) {
+        this.rowIds = rowIds;
+        this.booked = booked;
+        this.federation = federation;
+        String exactStem = Normalizer.normalize(fileStem, Normalizer.Form.NFC)
+                .toLowerCase(Locale.ROOT)
+                .replace(' ', '_');
+        String stem = Ascii.truncate(Labels.normalizeName(fileStem), MAX_STEM_LENGTH, "");
+        this.fileHash = computeShortHash(exactStem);
+        // The hash keeps two files apart whose names differ only in what stem has lost. Earlier releases had none.
+        this.prefix = stem + (stem.equals(exactStem) ? "" : "+" + fileHash) + "@";
+        this.legacyPrefix = stem + "@";
+        this.formerFeedKeys = Suppliers.memoize(() -> ownResults.fetchDeletedFeeds().stream()
+                .map(BookedFeeds::createKey)
+                .collect(Collectors.toSet()));
+    }
+
+    /** {@code explicitName} is the value of {@code --schedule}. */
+    Schedule fetchSchedule(@Nullable String explicitName, boolean sync, EarlierResults earlierResults) {
+        String name = explicitName != null ? explicitName : findName(sync);
+        List<Feed> deletedFeeds = new ArrayList<>();
+        List<Feed> keptFeeds = new ArrayList<>();
+        if (sync) {
+            booked.fetchDeletedFeeds(name, federation)
+                    .forEach(feed ->
+                            (explicitName != null || wasInFile(feed, name) ? deletedFeeds : keptFeeds).add(feed));
+        }
+        if (sync && booked.streamAll().anyMatch(feed -> !feed.labels().containsKey(Labels.SCHEDULE))) {
+            earlierResults.fetchDeletedFeeds().stream()
+                    .filter(feed -> !feed.labels().containsKey(Labels.SCHEDULE))
+                    .forEach(deletedFeeds::add);
+        }
+        return new Schedule(name, fileHash, deletedFeeds, keptFeeds, earlierResults);
+    }
+
+    /**
+     * Returns the schedule that shares a row with the file, and either came from a file of the same name, or has no unfinished feed
+     * that the file has never had, so that nothing can be released by mistake. If there is none, returns a new name.
+     */
+    private String findName(boolean sync) {
+        List<String> names =
+                listNames(rowIds.stream().flatMap(booked::streamPresentFeeds).map(Feed::labels));
+        List<String> sameStemNames = (sync && names.isEmpty() ? fetchNamesOfRefusedRows() : names)
+                .stream().filter(name -> name.startsWith(prefix)).toList();
+        if (sameStemNames.size() == 1) {
+            return sameStemNames.getFirst();
+        }
+        return Stream.concat(sameStemNames.stream(), names.stream())
+                .distinct()
+                .filter(name -> booked.results().failures().isEmpty()
+                        && booked.fetchDeletedFeeds(name, federation).stream().allMatch(feed -> wasInFile(feed, name)))
+                .findFirst()
+                .orElseGet(() -> prefix + computeShortHash(String.join(" ", new TreeSet<>(rowIds))));
+    }
+
+    /** Returns whether the file has had the row of {@code feed}, which is of the schedule {@code name}. */
+    private boolean wasInFile(Feed feed, String name) {
+        String addedBy = RowLabel.getLineage(feed.labels()).fileHash();
+        return (addedBy.isEmpty() ? name.startsWith(prefix) : addedBy.equals(fileHash))
+                || (name.startsWith(addedBy.isEmpty() ? legacyPrefix : prefix)
+                        && formerFeedKeys.get().contains(BookedFeeds.createKey(feed)));
+    }
+
+    private List<String> fetchNamesOfRefusedRows() {
+        var filter = new ReservationFilter("refused", null, null, null, null, null);
+        return listNames(federation
+                .callAllOrigins(origin -> origin.list(filter)
+                        .filter(request -> rowIds.contains(request.requestId()))
+                        .toList())
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .map(Reservation::labels));
+    }
+
+    private static List<String> listNames(Stream<Map<String, String>> labelMaps) {
+        return labelMaps
+                .map(labels -> labels.get(Labels.SCHEDULE))
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static String computeShortHash(String text) {
+        return Lookups.computeHash(text).substring(0, HASH_LENGTH);
+    }
+}

@@ -1,0 +1,536 @@
+package io.bwbroker.lab.commands.booking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.DAYS;
+import static java.time.temporal.ChronoUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.bwbroker.cli.support.Poller;
+import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.Feed;
+import io.bwbroker.client.FeedRevision;
+import io.bwbroker.client.RejectedException;
+import io.bwbroker.client.ReservationRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Scanner;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks which feeds a sync owns, and what it keeps of changes that were made elsewhere. Each test has its own request IDs. */
+class SyncIT extends SyncFixture {
+    private final Instant day = Instant.now().truncatedTo(DAYS).plus(30, DAYS);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void keepsAnUnrelatedFeedWithTheSameIdAtAnotherOrigin() throws Exception {
+        runSync(0, "", createRow("shared"));
+        runCommand(0, "reserve shared --source east-1 --destination gallery --gbps 4 --duration 2h --start " + day);
+
+        runSync(0, "", createRow("shared").replace(",6,", ",8,"));
+        assertThat(runSync(2, "", createRow("shared").replace("west-1", "east-1")))
+                .contains("unrelated feed");
+
+        assertThat(listFeeds("shared")).extracting(Feed::mbps).containsExactly(4000L, 8000L);
+        runCommand(0, "release west/jelvane/shared");
+        assertThat(runCommand(2, "release shared")).contains("several origins");
+    }
+
+    @Test
+    void releasesNothingFromAnExcerptWithASimilarName() throws Exception {
+        String stem = "x".repeat(48);
+        runCommand(0, "book " + writeFile(stem, createRow("excerpt-1"), createRow("excerpt-2")));
+
+        runCommand(0, "book " + writeFile(stem + "-saturday", createRow("excerpt-1")) + " --sync --yes");
+        assertThat(listFeeds("excerpt-2")).hasSize(1);
+
+        runCommand(0, "book " + writeFile(stem, createRow("excerpt-1")) + " --sync --yes");
+        assertThat(listFeeds("excerpt-2")).isEmpty();
+    }
+
+    @Test
+    void releasesNoRowWhoseIdLooksLikeARetry() throws Exception {
+        runSync(0, "", createRow("cup"), createRow("cup:r1"));
+
+        runCommand(0, "release cup");
+        runCommand(0, "release cup");
+
+        assertThat(listFeeds("cup")).extracting(Feed::feedId).containsExactly("cup:r1");
+        runSync(0, " --overwrite", createRow("cup"), createRow("cup:r1"));
+        assertThat(runCommand(0, "get cup")).contains("feed cup:r2: scheduled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void buysATerminatedPartOfAnExtendedFeedAgain(int partIndex) throws Exception {
+        String id = "part-" + partIndex;
+        runSync(0, "", addBackup(createRow(id)));
+        runCommand(0, "extend extra " + id + " --duration 30m");
+        terminateReservation(getFeed(id).reservations().get(partIndex));
+
+        runSync(0, "", addBackup(createRow(id)));
+
+        assertLegs(id, "19:00", "21:30", "primary", "backup");
+    }
+
+    @Test
+    void movesABackupThatWasLeftBehindOnceTheRowIsEdited() throws Exception {
+        runSync(0, "", addBackup(createRow("behind")));
+        runCommand(0, "reserve behind-moved --replaces behind --start " + getTime("10:00"));
+        String row = addBackup(createRow("behind", "10:00", "12:00"));
+
+        assertThat(runCommand(2, "book " + writeFile("season", row))).contains("the backup of behind is not booked");
+        runSync(0, "", row);
+
+        assertLegs("behind", "10:00", "12:00", "primary", "backup");
+    }
+
+    @Test
+    void reportsAReducedBackupUntilItIsOverwritten() throws Exception {
+        String row = addBackup(createRow("reduced"));
+        runSync(0, "", row);
+        runCommand(0, "reserve reduced-small --replaces reduced:backup --gbps 1");
+
+        assertThat(runSync(0, "", row)).contains("keeps gbps 1, not 6");
+        assertThat(directory.resolve("season.results.csv"))
+                .content()
+                .contains("reduced:backup,confirmed,scheduled,west-1,studio,1,");
+        runSync(0, " --overwrite", row);
+
+        assertLegs("reduced", "19:00", "21:00", "primary", "backup");
+    }
+
+    @Test
+    void booksNoFeedAgainThatWasReleasedAfterASyncOrATermination() throws Exception {
+        runSync(0, "", createRow("revised").replace(",6,", ",4,"), addBackup(createRow("abandoned")));
+        String[] rows = {createRow("revised"), addBackup(createRow("abandoned"))};
+        runSync(0, "", rows);
+        runCommand(0, "release revised");
+        terminateReservation(getFeed("abandoned").reservations().getFirst());
+        getWest().releaseFeed("abandoned");
+
+        assertThat(runSync(1, "", rows)).contains("3 released");
+
+        assertThat(listFeeds("(revised|abandoned)")).isEmpty();
+    }
+
+    @Test
+    void completesAnInterruptedMove() throws Exception {
+        runSync(0, "", createRow("moving"));
+        federation.reserve(
+                "moving",
+                createRequest(getFeed("moving").labels()).source("east-1").build());
+
+        runSync(0, "", createRow("moving").replace("west-1", "east-1"));
+
+        assertThat(getFeed("moving").origin()).isEqualTo("east");
+        runCommand(0, "extend extra moving --duration 30m");
+        assertThat(getFeed("moving").end()).isEqualTo(getTime("21:30"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "earlier, 19:00, 21:00, 18:30, 21:00, 18:30, 21:30",
+        "widened, 19:00, 21:00, 18:45, 21:15, 18:45, 21:45",
+        "included, 19:00, 21:00, 19:00, 21:30, 19:00, 21:30",
+        "early, 18:00, 21:00, 19:00, 21:15, 18:00, 21:45",
+        "shortened, 19:00, 20:00, 18:30, 21:00, 18:30, 20:30",
+        "advanced, 18:00, 20:00, 15:00, 17:00, 15:00, 17:30",
+        "distant, 08:00, 10:00, 19:00, 21:15, 19:00, 21:45"
+    })
+    void mergesAnEditedIntervalWithExtraTime(
+            String id,
+            String feedStart,
+            String feedEnd,
+            String rowStart,
+            String rowEnd,
+            String expectedStart,
+            String expectedEnd)
+            throws Exception {
+        runSync(0, "", createRow(id));
+        getWest()
+                .reviseFeed(
+                        id,
+                        "move",
+                        FeedRevision.EMPTY.withStart(getTime(feedStart)).withEnd(getTime(feedEnd)));
+        runCommand(0, "extend extra " + id + " --duration 30m");
+
+        runSync(0, "", createRow(id, rowStart, rowEnd));
+
+        assertLegs(id, expectedStart, expectedEnd, "primary");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"18:00", "18:30", "19:30"})
+    void keepsTheExtraTimeOfAFeedThatWasThenMovedElsewhere(String feedStart) throws Exception {
+        String id = "shifted-" + feedStart.replace(":", "");
+        runSync(0, "", createRow(id));
+        runCommand(0, "extend extra " + id + " --duration 1h");
+        getWest().reviseFeed(id, "move", FeedRevision.EMPTY.withStart(getTime(feedStart)));
+
+        runSync(0, "", createRow(id, "10:00", "12:00"));
+
+        assertLegs(id, "10:00", "13:00", "primary");
+    }
+
+    @Test
+    @Timeout(300)
+    void asksAgainIfAFeedHasChangedDuringTheQuestion() throws Exception {
+        runSync(0, "", createRow("prompt"));
+        Process process = createProcess(
+                        "book " + writeFile("season", createRow("prompt", "18:00", "20:00")) + " --sync")
+                .redirectErrorStream(true)
+                .start();
+        try (Scanner output = new Scanner(process.getInputStream(), UTF_8)) {
+            assertThat(output.findWithinHorizon("\\[y/N]", 0)).isNotNull();
+            runCommand(0, "extend extra prompt --duration 30m");
+            process.getOutputStream().write("y\ny\n".getBytes(UTF_8));
+            process.getOutputStream().close();
+
+            assertThat(process.waitFor()).isZero();
+            assertLegs("prompt", "18:00", "20:30", "primary");
+            assertThat(output.findWithinHorizon("The plan is now", 0)).isNotNull();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    @Test
+    void rejectsARevisionOfAFeedThatHasChangedSinceItWasRead() throws Exception {
+        runSync(0, "", createRow("stale"));
+        for (String change : List.of(
+                "extend extra stale --duration 30m",
+                "release stale:extra",
+                "reserve stale-large --replaces stale --gbps 8")) {
+            FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withExpectedFeed(getFeed("stale"));
+            runCommand(0, change);
+
+            assertThatThrownBy(() -> getWest().reviseFeed("stale", "shrink", revision))
+                    .isInstanceOf(RejectedException.class)
+                    .hasMessageContaining("the feed has changed");
+        }
+        FeedRevision revision = FeedRevision.EMPTY.withMbps(1).withExpectedFeed(getFeed("stale"));
+        getWest().reviseFeed("stale", "shrink", revision);
+        assertThat(getWest().reviseFeed("stale", "shrink", revision).feed().mbps())
+                .isOne();
+    }
+
+    @Test
+    void keepsAReplacementAndALabelThatWereAddedElsewhere() throws Exception {
+        runSync(0, "", createRow("labelled"), createRow("unlabelled"));
+        runCommand(0, "reserve labelled-uhd --replaces labelled --gbps 8 --label po:4711");
+        getWest().reviseFeed("unlabelled", "labels", FeedRevision.EMPTY.withLabels(Map.of()));
+
+        runSync(0, "", createRow("labelled").replace("m1", "m2"));
+
+        assertThat(getFeed("labelled").mbps()).isEqualTo(8000);
+        assertThat(getFeed("labelled").labels()).containsEntry("po", "4711").containsEntry("match", "m2");
+        assertThat(listFeeds("unlabelled")).isEmpty();
+    }
+
+    @Test
+    void booksOnlyTheRestOfATerminatedRunningFeed() throws Exception {
+        Instant now = Instant.now().truncatedTo(SECONDS);
+        String row = "running,west-1,studio,6,%s,%s,no,m1".formatted(now.minusSeconds(600), now.plusSeconds(7200));
+        runSync(0, "", row);
+        terminateReservation(getFeed("running").reservations().getFirst());
+
+        runSync(0, "", row);
+
+        assertThat(getFeed("running").start()).isBetween(now, Instant.now());
+        assertThat(runSync(0, " --overwrite", row))
+                .contains("0 to add, 0 to change")
+                .doesNotContain("elsewhere");
+        runCommand(0, "book " + writeFile("season", row));
+    }
+
+    @Test
+    void findsABackupThatASyncHasAddedAgain() throws Exception {
+        String row = createRow("second");
+        for (String version : List.of(addBackup(row), row, addBackup(row))) {
+            runSync(0, "", version);
+        }
+        terminateReservation(getFeed("second").reservations().getLast());
+
+        runSync(0, "", addBackup(row));
+        assertLegs("second", "19:00", "21:00", "primary", "backup");
+
+        runCommand(0, "release second:backup");
+        assertLegs("second", "19:00", "21:00", "primary");
+    }
+
+    @Test
+    void releasesADeletedRowOfAGroupAtAnotherOrigin() throws Exception {
+        runSync(0, " --group-by match", createRow("near"), createRow("far").replace("west-1", "east-1"));
+
+        runSync(0, " --group-by match", createRow("near"));
+
+        assertThat(listFeeds("far")).isEmpty();
+    }
+
+    @Test
+    void keepsTheIdOfARowThatWasBookedAgain() throws Exception {
+        String[] rows = {createRow("anchor"), addBackup(createRow("again"))};
+        runSync(0, "", rows);
+        runSync(0, "", rows[0]);
+        runSync(0, "", rows);
+
+        runCommand(0, "release again:backup");
+        runCommand(0, "extend extra again --duration 30m");
+        runCommand(0, "release again:extra");
+        runCommand(0, "reserve again-early --replaces again --start " + getTime("18:00"));
+
+        assertLegs("again", "18:00", "20:00", "primary");
+        assertThat(runCommand(0, "events again"))
+                .contains("confirmed again:r1\n")
+                .doesNotContain("anchor");
+    }
+
+    @Test
+    void keepsAChangeInAGroupOfMoreThan128Reservations() throws Exception {
+        String[] rows = IntStream.range(0, 129)
+                .mapToObj(index -> createRow("large-" + index))
+                .toArray(String[]::new);
+        runSync(0, " --group-by match", rows);
+        runCommand(0, "reserve large-uhd --replaces large-0 --gbps 8");
+
+        assertThat(runSync(0, " --group-by match", rows)).contains("0 to change");
+
+        assertThat(getFeed("large-0").mbps()).isEqualTo(8000);
+    }
+
+    /** The values are those of the label book.row in afa51d9, and in adc90eb for a large and a small group. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "none", "1,false,west-1,studio,6,%s,%s,no,none,none,0123456789abcdef"})
+    void keepsAChangeOfAFeedOfAnEarlierRelease(String rowLabel) throws Exception {
+        String id = "legacy-" + rowLabel.length();
+        Map<String, String> labels = rowLabel.isEmpty()
+                ? Map.of("book.schedule", "season@" + id)
+                : Map.of(
+                        "book.schedule",
+                        "season@" + id,
+                        "book.row",
+                        rowLabel.formatted(getTime("19:00"), getTime("21:00")));
+        federation.reserve(id, createRequest(labels).build());
+        getWest().reviseFeed(id, "uhd", FeedRevision.EMPTY.withMbps(8000));
+
+        runSync(0, "", createRow(id).replace("studio", "gallery"));
+
+        assertThat(getFeed(id)).extracting(Feed::destination, Feed::mbps).containsExactly("gallery", 8000L);
+    }
+
+    @Test
+    void keepsAPrimaryThatAfa51d9HasBookedAgainBesideItsBackup() throws Exception {
+        Map<String, String> labels = Map.of("book.schedule", "season@split", "match", "m1");
+        federation.reserve("split", createRequest(labels).build());
+        federation.reserve(
+                "split:backup", createRequest(labels).diverseFrom("split").build());
+        getWest().release("split");
+        federation.reserve(
+                "split:r1",
+                createRequest(Map.of("book.schedule", "season@split", "match", "m1", "book.feed", "split"))
+                        .build());
+
+        assertThat(runSync(0, "", addBackup(createRow("split"))))
+                .contains("0 to add, 0 to change, 0 to release", "2 confirmed");
+        assertThat(runSync(0, "", addBackup(createRow("split")).replace("m1", "m2")))
+                .contains("0 to release", "2 confirmed", "credits: 0.00");
+        assertThat(listFeeds("split")).hasSize(2);
+
+        runSync(0, "", addBackup(createRow("split", "10:00", "12:00")));
+        assertLegs("split", "10:00", "12:00", "primary", "backup");
+    }
+
+    @Test
+    void booksARowAgainOnlyIfAnEarlierReleaseHasReleasedItAsDeleted() throws Exception {
+        List<String> ids = List.of("old-deleted", "old-cancelled", "old-grouped", "old-revised");
+        ids.forEach(id -> federation.reserve(
+                id, createRequest(Map.of("book.schedule", "season@old")).build()));
+        getWest()
+                .reserveGroup(
+                        "book:0123",
+                        Map.of(),
+                        Map.of(
+                                "old-grouped",
+                                FeedRevision.RELEASE,
+                                "old-revised",
+                                FeedRevision.EMPTY.withReroutePercent(1)));
+        ids.forEach(getWest()::releaseFeed);
+        Files.writeString(
+                directory.resolve("season.results.csv"), "request_id\nold-cancelled\nold-grouped\nold-revised\n");
+
+        runSync(1, "", ids.stream().map(this::createRow).toArray(String[]::new));
+
+        assertThat(listFeeds("old-.*"))
+                .extracting(Feed::feedId)
+                .containsExactlyInAnyOrder("old-deleted:r1", "old-grouped:r1");
+    }
+
+    @Test
+    void addsOnlyTheBackupWithoutSyncAndNothingFromAnExcerpt() throws Exception {
+        runSync(0, "", createRow("plain"), createRow("plain-other"));
+        String row = addBackup(createRow("plain")).replace("m1", "m2");
+
+        runCommand(2, "book " + writeFile("excerpt", row) + " --sync --yes");
+        assertLegs("plain", "19:00", "21:00", "primary");
+        runCommand(0, "book " + writeFile("season", row));
+
+        assertLegs("plain", "19:00", "21:00", "primary", "backup");
+        assertThat(getFeed("plain").labels()).containsEntry("match", "m1");
+    }
+
+    @Test
+    void releasesNothingFromAnExcerptThatWasBookedFirst() throws Exception {
+        Path excerpt = writeFile("excerpt", createRow("first-1"));
+        runCommand(0, "book " + excerpt);
+        runSync(0, "", createRow("first-1"), createRow("first-2"), createRow("first-3"));
+
+        runSync(0, "", createRow("first-1"), createRow("first-2"));
+        assertThat(runCommand(0, "book " + excerpt + " --sync --yes")).contains("first-2 was added by another file");
+
+        assertThat(listFeeds("first-.")).extracting(Feed::feedId).containsExactlyInAnyOrder("first-1", "first-2");
+    }
+
+    @Test
+    void movesAFeedToAnotherOriginOnlyWithItsBackup() throws Exception {
+        String row = addBackup(createRow("narrow", "01:00", "02:00"));
+        runSync(0, "", row);
+
+        runSync(1, "", row.replace("west-1", "east-small"));
+
+        assertLegs("narrow", "01:00", "02:00", "primary", "backup");
+        runCommand(0, "release narrow");
+    }
+
+    @Test
+    void extendsNoFeedTwiceAfterAMoveToAnotherOrigin() throws Exception {
+        runSync(0, "", createRow("twice"));
+        runCommand(0, "extend extra twice --duration 30m");
+        runSync(0, "", createRow("twice").replace("west-1", "east-1"));
+
+        runCommand(0, "extend extra twice --duration 30m");
+
+        assertThat(getFeed("twice").end()).isEqualTo(getTime("21:30"));
+    }
+
+    @Test
+    void releasesADeletedRowBesideARefusedOneAndReportsEachLeg() throws Exception {
+        String row = addBackup(createRow("tight")).replace("west-1", "east-small");
+        runSync(1, "", createRow("beside"), row.replace(",6,", ",11,"));
+
+        runSync(1, "", row);
+        runSync(1, "", row);
+
+        assertThat(listFeeds("beside")).isEmpty();
+        assertThat(readOutcomes(directory.resolve("season.csv")))
+                .isEqualTo(Map.of("tight", "confirmed", "tight:backup", "refused"));
+    }
+
+    @Test
+    void releasesByLabelABackupThatAnEndedFeedHasLeftBehind() throws Exception {
+        runSync(0, "", addBackup(createRow("outlived")).replace("m1", "outlived"));
+        runCommand(
+                0,
+                "reserve outlived-now --replaces outlived --duration 8s --start "
+                        + Instant.now().truncatedTo(SECONDS));
+        new Poller(Duration.ofSeconds(60), 200)
+                .pollValue(() -> getFeed("outlived").state(), "ended"::equals);
+
+        runCommand(0, "release --label match:outlived");
+
+        assertThat(getWest().get("outlived:backup").orElseThrow().state()).isEqualTo("released");
+    }
+
+    @Test
+    void printsTheDifferenceToTheReservationThatWasReplaced() throws Exception {
+        runSync(0, "", createRow("priced").replace(",6,", ",2,"));
+        runSync(0, "", createRow("priced"));
+
+        assertThat(runCommand(0, "reserve priced-b --replaces priced --gbps 8")).contains("difference 8.00 EUR");
+    }
+
+    @Test
+    void releasesNoPartOfADelayedMatchAsExtraTime() throws Exception {
+        runSync(0, "", createRow("delayed"));
+        runCommand(0, "extend extra delayed --duration 30m");
+        runSync(0, "", createRow("delayed", "20:30", "22:30"));
+
+        int exitCode = InProcessCommand.run(cluster, "release delayed:extra").exitCode();
+
+        assertLegs("delayed", "20:30", exitCode == 0 ? "22:30" : "23:00", "primary");
+    }
+
+    @Test
+    void booksAReleasedPrimaryAgainOnlyWithOverwrite() throws Exception {
+        String row = addBackup(createRow("backup-only"));
+        runSync(0, "", row);
+        runCommand(0, "release backup-only --reservation");
+
+        runSync(1, "", row);
+        assertLegs("backup-only", "19:00", "21:00", "backup");
+        runSync(0, " --overwrite", row);
+
+        assertLegs("backup-only", "19:00", "21:00", "primary", "backup");
+    }
+
+    private void assertLegs(String id, String start, String end, String... roles) {
+        assertThat(describeLegs(getFeed(id)))
+                .isEqualTo(List.of(roles).stream()
+                        .map(role -> role + " west-1 studio 6000 " + getTime(start) + " " + getTime(end))
+                        .toList());
+    }
+
+    private Feed getFeed(String rowId) {
+        return Iterables.getOnlyElement(listFeeds(rowId));
+    }
+
+    private BrokerClient getWest() {
+        return federation.getClient("west");
+    }
+
+    private Instant getTime(String timeOfDay) {
+        return day.plusSeconds(LocalTime.parse(timeOfDay).toSecondOfDay());
+    }
+
+    private ReservationRequest.Builder createRequest(Map<String, String> labels) {
+        return ReservationRequest.between("west-1", "studio", 6000)
+                .start(getTime("19:00"))
+                .end(getTime("21:00"))
+                .labels(labels);
+    }
+
+    private String createRow(String id) {
+        return createRow(id, "19:00", "21:00");
+    }
+
+    private String createRow(String id, String start, String end) {
+        return "%s,west-1,studio,6,%s,%s,no,m1".formatted(id, getTime(start), getTime(end));
+    }
+
+    private static String addBackup(String row) {
+        return row.replace(",no,", ",yes,");
+    }
+
+    private Path writeFile(String stem, String... rows) throws IOException {
+        return Files.writeString(directory.resolve(stem + ".csv"), HEADER + "\n" + String.join("\n", rows) + "\n");
+    }
+
+    private String runSync(int expectedExitCode, String options, String... rows) throws IOException {
+        return runCommand(expectedExitCode, "book " + writeFile("season", rows) + " --sync --yes" + options);
+    }
+}
