@@ -103,6 +103,10 @@ final class GroupConnections implements GroupTransport {
         });
     }
 
+    void closeUntrustedConnections() {
+        endpointsByIndex.values().forEach(PeerEndpoint::closeIfUntrusted);
+    }
+
     void close() {
         listener = null;
         endpointsByIndex.values().forEach(PeerEndpoint::close);

@@ -315,4 +315,8 @@ final class NeighbourDomain implements PeerEndpoint.Listener {
                 .thenCompose(content -> owner.getRequestHandler().handleRequest(domainId, content))
                 .whenComplete((_, _) -> handlerPermits.release());
     }
+
+    void closeUntrustedConnections() {
+        endpointsByNodeId.values().forEach(PeerEndpoint::closeIfUntrusted);
+    }
 }

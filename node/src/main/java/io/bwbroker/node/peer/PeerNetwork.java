@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * methods run on the state thread, and none of them calls a listener.
  */
 public final class PeerNetwork implements AutoCloseable {
+    private static final long TRUST_CHECK_INTERVAL_MS = 1_000;
+
+    private final Future<?> trustCheck;
     private final String domainId;
     private final NodeIdentity identity;
     private final Connector connector;
@@ -38,6 +43,12 @@ public final class PeerNetwork implements AutoCloseable {
         connector = new Connector(config, identity, loops, worker, this::findEndpoint);
         group = new GroupConnections(config, connector);
         neighbours = new NeighbourSessions(connector);
+        trustCheck = loops.stateLoop()
+                .scheduleWithFixedDelay(
+                        this::closeUntrustedConnections,
+                        TRUST_CHECK_INTERVAL_MS,
+                        TRUST_CHECK_INTERVAL_MS,
+                        TimeUnit.MILLISECONDS);
     }
 
     /** Listens on the peer port. */
@@ -90,10 +101,18 @@ public final class PeerNetwork implements AutoCloseable {
     /** Closes every socket. No listener is called afterwards. */
     @Override
     public void close() {
+        trustCheck.cancel(false);
         connector.close();
         group.close();
         neighbours.setNeighbours(Map.of());
         neighbours.setLeaderTerm(NeighbourConnection.NO_TERM);
+    }
+
+    /** A certificate can expire, and a CA can leave {@code ca_file}, without any change of the directory. */
+    private void closeUntrustedConnections() {
+        identity.reloadFiles();
+        group.closeUntrustedConnections();
+        neighbours.getSortedDomains().forEach(NeighbourDomain::closeUntrustedConnections);
     }
 
     private @Nullable PeerEndpoint findEndpoint(PeerName name) {

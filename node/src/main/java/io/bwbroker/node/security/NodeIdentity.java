@@ -78,6 +78,10 @@ public final class NodeIdentity {
         return reloadIfChanged().getContext(Purpose.PEER_CLIENT);
     }
 
+    public void reloadFiles() {
+        reloadIfChanged();
+    }
+
     /** Trusts each domain's CAs for that domain only. The CAs in ca_file stay trusted for this node's domain. */
     public void setDirectory(Directory directory) {
         reloadIfChanged();

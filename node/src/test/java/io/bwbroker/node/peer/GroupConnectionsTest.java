@@ -140,6 +140,18 @@ class GroupConnectionsTest extends PeerTestBase {
         assertThat(first.events).contains("-1");
     }
 
+    @Test
+    void closesConnectionWhoseCaHasLeftTheCaFile() throws IOException {
+        TestPeer first = startPeer(domainA, 0, null);
+        waitForMessage(first, startPeer(domainA, 1, null));
+
+        TestDomain rotated = domainA.withAuthority(CertificateAuthority.create("a"));
+        Files.writeString(first.config.caFile(), rotated.authority().getCertificatePem());
+        rotated.issueCertificate(0).write(first.config.certificateFile(), first.config.keyFile());
+
+        first.waitForLastEvent("-1");
+    }
+
     private static void waitForMessage(TestPeer sender, TestPeer receiver) {
         ByteBuffer message = ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime());
         waitUntil(() -> {
