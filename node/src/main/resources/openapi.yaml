@@ -608,6 +608,10 @@ paths:
       tags: [operator]
       summary: List the leader's sessions with neighbours
       parameters:
+        - name: billed_since
+          in: query
+          description: Also lists each former neighbour whose border has a charge or credit that is billed at or after this time.
+          schema: {type: string, format: date-time}
         - {$ref: "#/components/parameters/Limit"}
       responses:
         "200":

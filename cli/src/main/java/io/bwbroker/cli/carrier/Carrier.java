@@ -14,6 +14,7 @@ import io.bwbroker.cli.support.text.Formats;
 import io.bwbroker.cli.support.text.TextTable;
 import io.bwbroker.client.Json;
 import io.bwbroker.client.OperatorClient;
+import io.bwbroker.client.RejectedException;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfigFile;
@@ -25,8 +26,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -155,6 +160,40 @@ final class Carrier {
         new ClusterManifest(ClusterManifest.FORMAT_VERSION, domains).write(directory);
         DurableFiles.syncPath(getDirectory().path());
         writeCustomerDirectories();
+    }
+
+    /** Applies {@code editor} to this domain's entry under the lock. A directory that has only a cluster.json stays unchanged. */
+    void editDomain(UnaryOperator<Domain> editor) throws IOException {
+        if (Files.isDirectory(getDirectory().getDomain(readDomain().id()).path())) {
+            try (var _ = acquireLock()) {
+                writeDomain(editor.apply(readDomain()));
+            }
+        }
+    }
+
+    /** The booking commands find the origin of a site in these lists. */
+    void editSites(Consumer<Set<String>> editor) throws IOException {
+        editDomain(domain -> {
+            Set<String> sites = new LinkedHashSet<>(Objects.requireNonNullElse(domain.sites(), List.of()));
+            editor.accept(sites);
+            return new Domain(
+                    domain.id(),
+                    domain.caFile(),
+                    domain.operatorToken(),
+                    domain.customerTokens(),
+                    List.copyOf(sites),
+                    domain.nodes());
+        });
+    }
+
+    boolean isTokenRevoked(String token) {
+        try (OperatorClient client =
+                new OperatorClient(new Connection(directory, null).createEndpoint(readDomain()), token)) {
+            client.getDirectory();
+            return false;
+        } catch (RejectedException rejection) {
+            return rejection.getStatusCode() == 401;
+        }
     }
 
     void writeCustomerDirectories() throws IOException {

@@ -96,8 +96,10 @@ public final class CarrierCommand {
     void addSite(
             @Mixin Carrier carrier,
             @Parameters(paramLabel = "ID", description = "Unique in the federation.") String id,
-            @Mixin Capacity capacity) {
+            @Mixin Capacity capacity)
+            throws IOException {
         carrier.call("PUT", "sites", id, Map.of("capacity_mbps", capacity.mbps));
+        carrier.editSites(sites -> sites.add(id));
         System.out.println("Added site " + id + ". " + DESCRIPTOR_REMINDER);
     }
 
@@ -108,8 +110,10 @@ public final class CarrierCommand {
     }
 
     @Command(name = "remove-site", description = "Removes a site at which nothing is booked.")
-    void removeSite(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The site.") String id) {
+    void removeSite(@Mixin Carrier carrier, @Parameters(paramLabel = "ID", description = "The site.") String id)
+            throws IOException {
         carrier.call("DELETE", "sites", id, null);
+        carrier.editSites(sites -> sites.remove(id));
         System.out.println("Removed site " + id + ". " + DESCRIPTOR_REMINDER);
     }
 

@@ -71,12 +71,24 @@ final class TokenCommand {
     @Command(name = "revoke", description = "Revokes a token at once. Reservations that were made with it stay.")
     void revokeToken(
             @Mixin Carrier carrier,
-            @Parameters(paramLabel = "ID", description = "The token's ID, from `token list`.") String id) {
+            @Parameters(paramLabel = "ID", description = "The token's ID, from `token list`.") String id)
+            throws IOException {
         if (id.equals(findCurrentTokenId(carrier))) {
             throw new CommandException(
                     id + " is the operator token in cluster.json; replace it with `carrier token rotate`");
         }
         carrier.call("DELETE", "tokens", id, null);
+        carrier.editDomain(domain -> {
+            Map<String, String> customerTokens = new LinkedHashMap<>(domain.customerTokens());
+            customerTokens.values().removeIf(carrier::isTokenRevoked);
+            return new Domain(
+                    domain.id(),
+                    domain.caFile(),
+                    domain.operatorToken(),
+                    customerTokens,
+                    domain.sites(),
+                    domain.nodes());
+        });
         System.out.println("Revoked " + id + ".");
     }
 

@@ -80,7 +80,26 @@ final class ConnectionFiles {
             throw new CommandException(
                     file + " needs a list of domains, each with an id, a ca_file and nodes with a url");
         }
-        return result;
+        return new ClusterManifest(
+                result.formatVersion(),
+                result.domains().stream()
+                        .map(domain -> relocateCaFile(domain, directory))
+                        .toList());
+    }
+
+    /** A cluster's manifest has absolute paths, but the directory may have been moved or copied. */
+    private static Domain relocateCaFile(Domain domain, Path directory) {
+        Path relativeFile = Path.of("domains", domain.id(), "ca.pem");
+        Path localFile = directory.toAbsolutePath().normalize().resolve(relativeFile);
+        return Path.of(domain.caFile()).endsWith(relativeFile) && Files.exists(localFile)
+                ? new Domain(
+                        domain.id(),
+                        localFile.toString(),
+                        domain.operatorToken(),
+                        domain.customerTokens(),
+                        domain.sites(),
+                        domain.nodes())
+                : domain;
     }
 
     private static boolean isComplete(@Nullable Domain domain) {

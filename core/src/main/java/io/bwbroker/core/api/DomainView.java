@@ -5,6 +5,7 @@ import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.StateHeader;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to a domain's in-memory state, valid on the state thread only. */
@@ -39,4 +40,7 @@ public interface DomainView {
 
     /** Returns the number of reservations that are undecided or committing. */
     int getOpenReservationCount();
+
+    /** Returns the neighbours, former ones too, whose border has a charge or credit that is billed at or after {@code timeS}. */
+    Set<String> listNeighboursBilledSince(long timeS);
 }

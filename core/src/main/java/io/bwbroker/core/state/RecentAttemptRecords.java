@@ -15,6 +15,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,15 @@ public final class RecentAttemptRecords {
                 .map(entry -> getAttemptRecord(entry.toRecentAttemptRecord()))
                 .filter(AttemptRecord::hasHold)
                 .toList();
+    }
+
+    Set<String> listNeighboursBilledSince(long timeS) {
+        return bordersByNeighbour.keySet().stream()
+                .filter(neighbourId -> listAttemptRecords(neighbourId).stream()
+                        .anyMatch(attemptRecord ->
+                                Math.max(attemptRecord.getHold().getBillingTimeS(), attemptRecord.getReleasedAtS())
+                                        >= timeS))
+                .collect(Collectors.toSet());
     }
 
     void load() {

@@ -11,6 +11,7 @@ import io.bwbroker.proto.StateHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries about the in-memory state. */
@@ -82,5 +83,10 @@ public record StateView(DomainState state, BrokerEnvironment environment) implem
     @Override
     public int getOpenReservationCount() {
         return state.getOpenReservations().size();
+    }
+
+    @Override
+    public Set<String> listNeighboursBilledSince(long timeS) {
+        return state.getRecentAttemptRecords().listNeighboursBilledSince(timeS);
     }
 }

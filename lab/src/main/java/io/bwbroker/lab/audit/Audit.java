@@ -138,7 +138,8 @@ public final class Audit {
         OriginRecord.Outcome outcome = record.outcome();
         Refusal refusal = outcome.refusal();
         if (outcome.confirmed()) {
-            if (!network.isValidRoute(outcome.route())
+            if (!network.isValidRoute(
+                            outcome.route(), record.ended() || record.progress().isAtLeast(Progress.RELEASING))
                     || !outcome.route().decisions().stream().allMatch("admit"::equals)) {
                 violations.add(Promise.DURABILITY, reservationId, "is confirmed on an invalid " + outcome.route());
             }

@@ -95,6 +95,8 @@ final class Evidence {
         int hopIndex = after.outcome().route().domains().indexOf(domain);
         if (after.outcome().confirmed() && hopIndex >= 0) {
             checkPresentRecords(violations, after, hopIndex, network);
+        } else if (after.writtenOff()) {
+            checkWrittenOff(violations, before);
         } else if (after.progress() != Progress.PENDING || creditCount > 0) {
             checkAbsence(violations, after);
         }
@@ -117,6 +119,22 @@ final class Evidence {
                 && domain.equals(refusal.domain())
                 && REASONS_WITH_DECISION.contains(refusal.reason())
                 && !refused;
+    }
+
+    /** A request that has ended with 410 costs nothing, and keeps no capacity. */
+    private void checkWrittenOff(List<Violation> violations, OriginRecord before) {
+        long chargedMicros = charge == null ? 0 : charge.amountMicros();
+        long creditedMicros = credit == null ? 0 : credit.amountMicros();
+        if (chargedMicros != creditedMicros && (before.writtenOff() || (charge != null && credit != null))) {
+            reportViolation(
+                    violations,
+                    Promise.CHARGES,
+                    "credited " + creditedMicros + " of " + chargedMicros
+                            + " micros for a request that was written off");
+        }
+        if (before.writtenOff() && allocationCount > 0) {
+            reportViolation(violations, Promise.HOLDS, "has an allocation of a request that was written off");
+        }
     }
 
     private void checkAbsence(List<Violation> violations, OriginRecord after) {

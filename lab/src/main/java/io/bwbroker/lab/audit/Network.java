@@ -2,12 +2,12 @@ package io.bwbroker.lab.audit;
 
 import io.bwbroker.client.Directory;
 import io.bwbroker.lab.audit.OriginRecord.Route;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The union of the domains' directories. Read-only once every directory has been added. */
 final class Network {
@@ -32,8 +32,7 @@ final class Network {
     /** Returns the IDs of the links that carry traffic from the domain {@code upstream} to {@code downstream}. */
     Set<String> findBorderLinks(String upstream, String downstream) {
         return links.values().stream()
-                .filter(link -> (link.a().equals(upstream) && link.b().equals(downstream))
-                        || (link.b().equals(upstream) && link.a().equals(downstream) && !link.oneWay()))
+                .filter(link -> carriesTraffic(link, upstream, downstream))
                 .map(Directory.Link::id)
                 .collect(Collectors.toSet());
     }
@@ -44,24 +43,26 @@ final class Network {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns whether the route's links lead from its source to its destination through exactly its domains. */
-    boolean isValidRoute(Route route) {
-        String domain = owners.get(route.source());
-        List<String> crossedDomains = new ArrayList<>();
-        crossedDomains.add(domain);
-        for (String linkId : route.links()) {
-            Directory.Link link = links.get(linkId);
-            if (link != null && link.a().equals(domain)) {
-                domain = link.b();
-            } else if (link != null && link.b().equals(domain) && !link.oneWay()) {
-                domain = link.a();
-            } else {
-                return false;
-            }
-            crossedDomains.add(domain);
-        }
-        return domain != null
-                && domain.equals(owners.get(route.destination()))
-                && crossedDomains.equals(route.domains());
+    /** Returns whether the route's links lead from its source to its destination through exactly its domains. If {@code past}, its links and sites may have been removed. */
+    boolean isValidRoute(Route route, boolean past) {
+
+        List<String> domains = route.domains();
+        return domains.size() == route.links().size() + 1
+                && hasSite(domains.getFirst(), route.source(), past)
+                && hasSite(domains.getLast(), route.destination(), past)
+                && IntStream.range(0, route.links().size()).allMatch(index -> {
+                    Directory.Link link = links.get(route.links().get(index));
+                    return link == null ? past : carriesTraffic(link, domains.get(index), domains.get(index + 1));
+                });
+    }
+
+    /** A site of the past may since have moved to another domain. */
+    private boolean hasSite(String domain, String site, boolean past) {
+        return past || domain.equals(owners.get(site));
+    }
+
+    private static boolean carriesTraffic(Directory.Link link, String upstream, String downstream) {
+        return (link.a().equals(upstream) && link.b().equals(downstream))
+                || (link.b().equals(upstream) && link.a().equals(downstream) && !link.oneWay());
     }
 }

@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param creditsMicros by hop; {@link #ABSENT} before a release
  */
 record OriginRecord(
-        Progress progress, boolean ended, Outcome outcome, ImmutableLongArray creditsMicros, long createdAtS) {
+        Progress progress,
+        boolean ended,
+        boolean writtenOff,
+        Outcome outcome,
+        ImmutableLongArray creditsMicros,
+        long createdAtS) {
     /** Stands for an amount that the document omits. */
     static final long ABSENT = Long.MIN_VALUE;
 
@@ -27,6 +32,7 @@ record OriginRecord(
 
     static final OriginRecord UNKNOWN = new OriginRecord(
             Progress.UNKNOWN,
+            false,
             false,
             new Outcome(false, new Route("", "", List.of(), List.of(), List.of()), 0, 0, 0, NO_AMOUNTS, ABSENT, null),
             NO_AMOUNTS,
@@ -72,6 +78,7 @@ record OriginRecord(
         return new OriginRecord(
                 progress,
                 "ended".equals(document.state()),
+                document.writtenOff(),
                 outcome,
                 progress.isAtLeast(Progress.RELEASING) ? collectAmounts(hops, document::findCreditMicros) : NO_AMOUNTS,
                 document.createdAt().getEpochSecond());

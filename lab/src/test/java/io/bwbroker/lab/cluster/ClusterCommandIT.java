@@ -156,6 +156,26 @@ class ClusterCommandIT {
     }
 
     @Test
+    void firstStartBesideAServingDomainResyncs() throws Exception {
+        assertSuccess(
+                runWithTopology(
+                        "init",
+                        "--hosts",
+                        "127.0.0.2,127.0.0.3,127.0.0.4",
+                        "--data-root",
+                        root.resolve("data").toString()),
+                "4 nodes");
+        assertSuccess(runCluster("up", "--host", "127.0.0.2", "--no-wait"), "Started 2 of 4 nodes");
+        assertSuccess(runCluster("up", "--host", "127.0.0.3"), "Started 1 of 4 nodes");
+
+        assertSuccess(runCluster("up", "--host", "127.0.0.4"), "Started 1 of 4 nodes");
+
+        assertThat(directory.resolve("domains/d01/nodes/d01-n3/node.log"))
+                .content()
+                .contains("Resyncing after a lost disk");
+    }
+
+    @Test
     void invalidTopologyLeavesNothing() throws Exception {
         Files.writeString(topologyFile, TOPOLOGY.replace("owner: d01", "owner: d09"));
 

@@ -93,7 +93,7 @@ public final class ListingRoutes {
                 "limit");
         addRoute(routes, "tokens", this::listTokens, "limit");
         addRoute(routes, "links/{id}/calendar", this::listCalendar, "from", "to", "steps");
-        addRoute(routes, "neighbours", this::listNeighbours, "limit");
+        addRoute(routes, "neighbours", this::listNeighbours, "billed_since", "limit");
         addRoute(routes, "backup", this::streamBackup);
     }
 
@@ -173,8 +173,16 @@ public final class ListingRoutes {
     }
 
     private void listNeighbours(ApiCall call) {
+        long billedSinceS = call.parseQuery().getTimeS("billed_since", Long.MAX_VALUE);
         this.<Map.Entry<String, Boolean>>listView(
-                call, _ -> List.copyOf(new TreeMap<>(neighbours.getConnectionStates()).entrySet()), (json, state) -> {
+                call,
+                view -> {
+                    Map<String, Boolean> states = new TreeMap<>(neighbours.getConnectionStates());
+                    view.listNeighboursBilledSince(billedSinceS)
+                            .forEach(neighbourId -> states.putIfAbsent(neighbourId, false));
+                    return List.copyOf(states.entrySet());
+                },
+                (json, state) -> {
                     json.writeStringField("domain", state.getKey());
                     json.writeBooleanField("connected", state.getValue());
                 });

@@ -5,11 +5,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.OutcomeUnknownException;
+import io.bwbroker.client.RejectedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +58,7 @@ final class FederationReconciler {
     private List<PairResult> reconcileDomain(String domainId, OperatorClient client) {
         List<Neighbour> neighbours;
         try {
-            neighbours = client.list("/v1/domain/neighbours", Neighbour.class);
+            neighbours = listNeighbours(client);
         } catch (BrokerException failure) {
             return List.of(new PairResult(domainId, null, null, failure.getMessage()));
         }
@@ -67,6 +69,21 @@ final class FederationReconciler {
             }
         }
         return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** A former neighbour with entries in the period is included, so that its border is reported as not compared. */
+    private List<Neighbour> listNeighbours(OperatorClient client) {
+        String path = "/v1/domain/neighbours";
+        try {
+            return client.list(
+                    path + "?billed_since=" + Objects.requireNonNullElse(from, Instant.EPOCH), Neighbour.class);
+        } catch (RejectedException rejection) {
+            if (rejection.getStatusCode() != 400) {
+                throw rejection;
+            }
+            // A node of adc90eb does not know the parameter.
+            return client.list(path, Neighbour.class);
+        }
     }
 
     private PairResult reconcilePair(String domainId, String neighbourId, OperatorClient client) {

@@ -2,6 +2,7 @@ package io.bwbroker.cli.support.nodes;
 
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.client.OperatorClient.NodeStatus;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.config.NodeConfigFile;
 import io.bwbroker.raft.replica.ReplicaDirectory;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class ClusterStartup {
     private final LocalCluster cluster;
     private final List<Node> nodes;
     private final Map<String, StartedNode> startedNodes = new LinkedHashMap<>();
+    private final Map<String, Boolean> servingByDomain = new HashMap<>();
     private final Set<String> printedMessages = ConcurrentHashMap.newKeySet();
 
     /** @param nodes the nodes that must run on this machine */
@@ -195,9 +198,21 @@ final class ClusterStartup {
                         + config.node() + " already exists; delete it, or delete " + marker
                         + " if it does belong to this node");
             }
-            ReplicaDirectory.initialize(config.dataDir());
+            // A machine that replaces a lost one has a marker too, and its node must resync.
+            if (!hasServingMember(config.domain())) {
+                ReplicaDirectory.initialize(config.dataDir());
+            }
             Files.delete(marker);
         }
+    }
+
+    private boolean hasServingMember(String domainId) {
+        return servingByDomain.computeIfAbsent(
+                domainId,
+                _ -> cluster.getDomain(domainId).nodes().stream()
+                        .anyMatch(node -> cluster.fetchStatus(node)
+                                .filter(NodeStatus::ready)
+                                .isPresent()));
     }
 
     private void killStartedNodes() throws InterruptedException {

@@ -31,6 +31,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterDirectory directory;
     private final ClusterManifest manifest;
+
+    /** The content of the file from which {@code manifest} was derived. */
+    private final ClusterManifest storedManifest;
+
     private final Map<String, DomainProbe> probesByDomain = new LinkedHashMap<>();
     private final Map<String, Domain> domainsByNode = new HashMap<>();
     /** A process that was just launched cannot be found by its command line until it has executed Java. */
@@ -55,7 +59,8 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(ClusterDirectory directory, Installation installation) throws IOException {
         this.directory = directory;
         List<Domain> domains = new ArrayList<>();
-        List<Domain> storedDomains = directory.readManifest().domains();
+        storedManifest = directory.readManifest();
+        List<Domain> storedDomains = storedManifest.domains();
         int nodeCount =
                 storedDomains.stream().mapToInt(domain -> domain.nodes().size()).sum();
         NodeJvm jvm = new NodeJvm(installation);
@@ -125,11 +130,22 @@ public final class LocalCluster implements AutoCloseable {
 
     public int start(StartOptions options) throws IOException, InterruptedException {
         try (var _ = directory.acquireLock()) {
-            if (!manifest.equals(directory.readManifest())) {
-                manifest.write(directory.path());
-            }
-            return new ClusterStartup(this, selectNodes(options.host())).startNodes(options);
+            return startUnderLock(options);
         }
+    }
+
+    private int startUnderLock(StartOptions options) throws IOException, InterruptedException {
+        ClusterManifest current = directory.readManifest();
+        if (!current.equals(manifest)) {
+            if (!current.equals(storedManifest)) {
+                // Another command has changed the file, and may have revoked the token that this object has read.
+                try (LocalCluster reopened = open(directory.path())) {
+                    return reopened.startUnderLock(options);
+                }
+            }
+            manifest.write(directory.path());
+        }
+        return new ClusterStartup(this, selectNodes(options.host())).startNodes(options);
     }
 
     /** Stops the nodes of {@code host}, or all if it is null, paused ones too. Returns the number of nodes stopped. */

@@ -1,0 +1,60 @@
+"""The removal of a border's last link strands nothing, and the tools stay right after links and sites have left."""
+
+import shutil
+import time
+import unittest
+
+from acceptance.cluster import Cluster, pause_nodes, run_command
+from acceptance.operator_calls import call_operator
+from acceptance.times import format_time
+from acceptance.topologies import create_topology
+from acceptance.topology import create_domain, create_link, create_site
+
+BODY = {"source": "site-a", "destination": "site-b", "mbps": 1000, "duration_s": 3600}
+
+
+class SingleBorderTest(unittest.TestCase):
+    def setUp(self):
+        domains = [create_domain(name, 1, 1000, 1000) for name in "ab"]
+        links = [create_link("ab", "a", "b", "a", 10_000)]
+        self.cluster = Cluster(create_topology(domains, links, create_site("venue", "b")))
+        self.addCleanup(self.cluster.close)
+        self.cluster.start_nodes()
+        self.origin = self.cluster.domains["a"]
+
+    def assert_command(self, expected_code, *arguments):
+        result = self.cluster.run_command(*arguments)
+        self.assertEqual(result.returncode, expected_code, result.stdout)
+        return result.stdout
+
+    def publish_descriptor(self, domain_id, receiver_id):
+        descriptor = call_operator(self.cluster.domains[domain_id], "GET", "descriptor").body
+        response = call_operator(self.cluster.domains[receiver_id], "PUT", f"descriptors/{domain_id}", descriptor)
+        self.assertEqual(response.status, 200, response.text)
+
+    def test_last_link_stays_until_its_release_has_ended(self):
+        self.assertEqual(self.origin.call_until_final("PUT", "feed", BODY).status, 201)
+        with pause_nodes(self.cluster.list_nodes("b")):
+            self.assertEqual(self.origin.call_once("DELETE", "feed").status, 202)
+            output = self.assert_command(2, "carrier", "remove-link", "ab", "--domain", "a")
+            self.assertIn("1 unfinished releases", output)
+        self.assertEqual(self.origin.call_until_final("DELETE", "feed").status, 200)
+        self.assert_command(0, "carrier", "remove-link", "ab", "--domain", "a")
+        self.publish_descriptor("a", "b")
+
+        self.assert_command(0, "audit")
+        self.assertIn("shares no link", self.assert_command(2, "reconcile"))
+        self.assert_command(0, "reconcile", "--from", format_time(int(time.time()) + 60))
+
+    def test_moved_site_is_booked_at_its_new_carrier_from_a_moved_directory(self):
+        self.assert_command(0, "carrier", "remove-site", "venue", "--domain", "b")
+        self.publish_descriptor("b", "a")
+        self.assert_command(0, "carrier", "add-site", "venue", "--mbps", 1000, "--domain", "a")
+
+        copy = self.cluster.work_directory / "copy"
+        shutil.copytree(self.cluster.directory, copy, ignore=shutil.ignore_patterns("nodes"))
+        ca_file = self.cluster.directory / "domains/a/ca.pem"
+        self.addCleanup(ca_file.rename(ca_file.with_suffix(".moved")).rename, ca_file)
+        options = ("--source", "venue", "--destination", "site-a", "--gbps", 1, "--duration", "1h", "feed")
+        result = run_command("reserve", *options, "--customer", "jelvane", "--dir", copy)
+        self.assertEqual(result.returncode, 0, result.stdout)

@@ -1,0 +1,47 @@
+package io.bwbroker.lab.audit;
+
+import static io.bwbroker.lab.audit.FakeFederation.START;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Removals and write-offs leave records that differ from those of a plain booking. */
+class AuditAfterChangeTest {
+    private final FakeFederation federation = new FakeFederation();
+
+    @Test
+    void onlyAPastReservationMayUseARemovedLink() throws InterruptedException {
+        federation.confirmReservation("r", START);
+        federation.putDocument(useRemovedLink(FakeFederation.createDocument("r", "confirmed", START)));
+        assertThat(federation.runAudit().violations())
+                .anyMatch(violation -> violation.detail().contains("invalid"));
+
+        federation.releaseReservation("r");
+        federation.putDocument(
+                useRemovedLink(FakeFederation.createReleasedDocument("r")).put("destination", "removed-site"));
+        assertThat(federation.runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void writtenOffRequestNeedsFullCreditsAndNoAllocation() throws InterruptedException {
+        federation.confirmReservation("r", START);
+        federation.putDocument(
+                FakeFederation.createDocument("r", "pending", START).put("written_off", true));
+        assertThat(federation.runAudit().violations())
+                .hasSize(6)
+                .allMatch(violation -> violation.detail().contains("written off"));
+
+        for (FakeDomain domain : List.of(federation.origin, federation.transit, federation.destination)) {
+            domain.allocations.clear();
+            domain.credits.addAll(domain.charges);
+        }
+        assertThat(federation.runAudit().violations()).isEmpty();
+    }
+
+    private static ObjectNode useRemovedLink(ObjectNode document) {
+        document.putArray("path").add("ab").add("removed");
+        return document;
+    }
+}
