@@ -1269,6 +1269,7 @@ components:
         backup_destination: {type: string}
         backup_mbps: {type: integer, format: int64}
         path: {type: array, items: {type: string}, description: "Present if the customer has fixed the primary's links."}
+        uncertain: {type: boolean, description: "Only in a listing: a commit that continues the feed, or that a recovery repeats, is under way."}
         max_price_micros: {type: integer, format: int64}
         reroute_percent: {$ref: "#/components/schemas/ReroutePercent"}
         labels: {$ref: "#/components/schemas/Labels"}

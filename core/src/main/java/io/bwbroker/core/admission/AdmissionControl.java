@@ -221,8 +221,11 @@ public final class AdmissionControl {
                 ? "an outage or maintenance leaves"
                 : "committed reservations leave";
         String detail = cause + " less than " + allocation.getMbps() + " Mbps on " + linkId;
-        Refusal.Builder refusal =
-                local.createRefusal(Refusal.Reason.CAPACITY, detail).setLink(linkId);
+        Refusal.Builder refusal = local.createRefusal(Refusal.Reason.CAPACITY, detail)
+                .setLink(linkId)
+                .setLinkOut(calendars
+                        .apply(linkId)
+                        .isReducedBelow(allocation.getStartS(), allocation.getEndS(), allocation.getMbps()));
         return local.context().getWantsAlternatives()
                 ? refusal.setAlternatives(getFreeCapacity(linkId, replaced)
                                 .findAlternatives(allocation, local.getArrivalMs() / 1000))

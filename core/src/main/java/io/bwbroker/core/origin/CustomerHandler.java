@@ -1,10 +1,13 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -13,6 +16,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.OpenReservations;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.List;
@@ -114,6 +118,11 @@ public final class CustomerHandler {
                         Reply.Kind.CONFLICT, "request_id", "the reservation " + requestId + " is not confirmed");
             }
             loadPresentVersion(reservation, call, () -> {
+                Reservation remainder = planRemainder(Reservations.createKey(reservation));
+                if (remainder != null) {
+                    quotePartialRelease(remainder, call, () -> quoteRelease(customer, requestId, call));
+                    return;
+                }
                 Reservation present = getPresentVersion(Reservations.createKey(reservation));
                 call.completeAfterBarrier(new Reply.Success<>(
                         Reservations.isUnreleased(present)
@@ -282,9 +291,14 @@ public final class CustomerHandler {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
+            Reservation remainder = planRemainder(key);
+            if (remainder != null) {
+                startPartialRelease(remainder, call, () -> startRelease(key, call));
+                return;
+            }
             Operation other = change == null || change.getTransaction().isDecided() ? replacement : change;
             if (other != null) {
-                other.addListener(call, _ -> startRelease(key, call));
+                other.addListener(call, _ -> call.runHandler(() -> startRelease(key, call)));
                 return;
             }
             coordinator.startRelease(Release.begin(log, present, environment.getDomainTimeMs() / 1000)
@@ -298,6 +312,79 @@ public final class CustomerHandler {
                 Reservations.createKey(present),
                 call,
                 () -> awaitRelease(key, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key)))));
+    }
+
+    /** Returns the undecided reservation that must stay when the one with {@code key} is released, or null if nothing stays. */
+    private @Nullable Reservation planRemainder(ByteString key) {
+        Reservation named = getExisting(key);
+        if (named.getReplacedBy().isEmpty()) {
+            return null;
+        }
+        long nowMs = environment.getDomainTimeMs();
+        FeedState feed = coordinator.getFeeds().getFeed(named);
+        NamedPart part = NamedPart.resolve(feed, named);
+        return part.hasOtherTime(nowMs / 1000)
+                ? new FeedPlanner(feed, nowMs / 1000)
+                        .planRemainder(part, coordinator.createRequestId(named.getCustomer(), "revision-"))
+                        .setArrivalMs(nowMs)
+                        .build()
+                : null;
+    }
+
+    /** Runs {@code retry} once {@code remainder} has replaced the reservation that it is a part of. */
+    private void startPartialRelease(Reservation remainder, PendingCall<Reservation> call, Runnable retry) {
+        RequestQueue.Permit permit = awaitOtherChange(remainder, call, retry)
+                ? null
+                : coordinator.getFlowControl().admitSetups(call, remainder, 1, retry);
+        if (permit != null) {
+            coordinator
+                    .startTransaction(null, List.of(remainder), permit)
+                    .getMembers()
+                    .getFirst()
+                    .addListener(
+                            call,
+                            outcome -> call.runHandler(() -> {
+                                checkRemainder(outcome);
+                                retry.run();
+                            }));
+        }
+    }
+
+    /** Answers with the reservation that {@code remainder} would replace. Each credit is less that domain's new charge. */
+    private void quotePartialRelease(Reservation remainder, PendingCall<Reservation> call, Runnable retry) {
+        RouteSearch search = resolver.createRouteSearch(remainder);
+        RequestQueue.Permit permit = coordinator.getFlowControl().admitQuotes(call, remainder, 1, retry);
+        if (permit == null) {
+            return;
+        }
+        Reservation old = Objects.requireNonNull(coordinator.getFeeds().findReplaced(remainder));
+        Quote quote = new Quote(coordinator, remainder, search, permit);
+        quote.addListener(
+                call,
+                quoted -> call.runHandler(() -> {
+                    checkRemainder(quoted);
+                    Reservation.Builder preview = Release.beginReplacement(
+                                    log, old, quoted, Lists.transform(quoted.getHopsList(), Hop::getOffer))
+                            .clearReplacedBy();
+                    for (int i = 0; i < preview.getHopsCount(); i++) {
+                        preview.getHopsBuilder(i)
+                                .setCreditMicros(preview.getHops(i).getCreditMicros()
+                                        - quoted.getHops(i).getChargeMicros());
+                    }
+                    call.succeed(preview.build());
+                }));
+        coordinator.startNegotiation(quote);
+    }
+
+    private static void checkRemainder(Reservation outcome) {
+        if (!Reservations.wasConfirmed(outcome)) {
+            throw new InvalidInputException(
+                    RerouteFailures.isTransient(outcome.getRefusal()) ? Reply.Kind.UNAVAILABLE : Reply.Kind.INVALID,
+                    "request_id",
+                    "a revision has merged this extra time into "
+                            + outcome.getRequest().getReplaces() + ", which cannot be shortened: "
+                            + outcome.getRefusal().getDetail());
+        }
     }
 
     private void awaitRelease(ByteString key, PendingCall<Reservation> call, Runnable onReleased) {
@@ -314,8 +401,8 @@ public final class CustomerHandler {
         Reservation reservation = getExisting(key);
         return reservation.getReplacedBy().isEmpty()
                 ? reservation
-                : Objects.requireNonNullElse(
-                        coordinator.getFeeds().getFeed(reservation).findPresentVersion(reservation), reservation);
+                : NamedPart.resolve(coordinator.getFeeds().getFeed(reservation), reservation)
+                        .present();
     }
 
     private void loadPresentVersion(Reservation reservation, PendingCall<?> call, Runnable handler) {

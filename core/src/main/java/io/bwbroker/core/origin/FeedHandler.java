@@ -62,7 +62,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                         customer, Revisions.createGroupId(feed.feed().getFeedId(), revisionId), call));
     }
 
-    /** Quotes the new reservations in turn. As in any quote, they do not compete with each other for capacity. */
+    /** Quotes the new reservations in turn, each beside the load of those before it. */
     public void quoteRevision(String customer, String feedId, FeedRevision revision, PendingCall<FeedStatus> call) {
         FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
@@ -162,6 +162,9 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
                         .build(),
                 coordinator.getResolver().createRouteSearch(member, diversity, primaryRoutes, hasBackup),
                 permit);
+        if (members.size() > 1) {
+            quote.setSiblingLoads(new QuotedLoads(coordinator, members, result.getReservationsList()));
+        }
         quote.addListener(call, quoted -> {
             result.addReservations(quoted);
             if (quoted.hasRefusal() || result.getReservationsCount() == members.size()) {

@@ -2,14 +2,12 @@ package io.bwbroker.core.origin;
 
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
-import com.google.protobuf.CodedOutputStream;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
-import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
@@ -34,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * load of those before them. That refuses any number of groups at once when they no longer fit. See journal/groups.md.
  */
 final class GroupSetup {
-    /** How often a member that found no capacity beside its siblings is moved ahead of them. */
+    /** How often a member that found no capacity beside its siblings is moved ahead of them, without a gain from the last order. */
     private static final int MAX_REORDER_COUNT = 3;
 
     /** The progress of one member in the present round. */
@@ -163,9 +161,7 @@ final class GroupSetup {
         void finishRefused(Reservation refused, boolean byOrigin) {
             if (replacedLoadCanHelp) {
                 retrySequentially();
-            } else if (siblingsCanMove
-                    && refused.getRefusal().getReason() == Refusal.Reason.CAPACITY
-                    && reorderCount++ < MAX_REORDER_COUNT) {
+            } else if (siblingsCanMove && !RerouteFailures.isTransient(refused.getRefusal()) && countReorder()) {
                 moveToFront(slot);
                 restartAfter(0);
                 // With replaced reservations, only holds show whether the new order fits.
@@ -229,6 +225,9 @@ final class GroupSetup {
     private long lastVoteMs;
     private int roundCount;
     private int reorderCount;
+
+    /** The most members that had a route when one was refused, since the first change of their order. */
+    private long maxRoutedCount;
 
     /** A backup follows its primary, if that is among the members. */
     GroupSetup(Coordinator coordinator, Transaction transaction, Group group, RequestQueue.Permit permit) {
@@ -393,8 +392,7 @@ final class GroupSetup {
     /** Returns {@code local} with the planned loads on its links, as far as its context can take them. */
     private LocalAttempt addPlannedLoads(LocalAttempt local) {
         List<String> links = ReplacedLoads.createLoad(local.attempt()).getLinksList();
-        AttemptContext.Builder context = local.context().toBuilder();
-        int byteCount = local.context().getSerializedSize() + ReplacedLoads.LENGTH_PREFIX_BYTES;
+        List<PlannedLoad> loads = new ArrayList<>();
         for (Slot slot : slots) {
             if (slot.planned) {
                 Allocation sibling = ReplacedLoads.createLoad(
@@ -407,14 +405,20 @@ final class GroupSetup {
                         .setStartS(sibling.getStartS())
                         .setEndS(sibling.getEndS())
                         .build();
-                int loadBytes = CodedOutputStream.computeMessageSize(Siblings.PLANNED_LOADS_FIELD_NUMBER, load);
-                if (load.getLinksCount() > 0 && byteCount + loadBytes <= SignalValidator.MAX_CONTEXT_BYTES) {
-                    byteCount += loadBytes;
-                    context.getSiblingsBuilder().addPlannedLoads(load);
-                }
+                loads.add(load);
             }
         }
-        return local.withContext(context.build());
+        return QuotedLoads.addPlannedLoads(local, loads);
+    }
+
+    /** Returns whether another order of the members may be tried. One that has routed more members than any before is not counted. */
+    private boolean countReorder() {
+        long routedCount = slots.stream().filter(slot -> slot.local != null).count();
+        if (reorderCount > 0 && routedCount > maxRoutedCount) {
+            maxRoutedCount = routedCount;
+            return true;
+        }
+        return reorderCount++ < MAX_REORDER_COUNT;
     }
 
     private void moveToFront(Slot slot) {

@@ -485,7 +485,11 @@ abstract class Negotiation extends Operation {
     }
 
     private Reservation.Builder createOutcome() {
-        return reservation.toBuilder().clearPath().addAllPath(route.links()).addAllEarlierRefusals(earlierRefusals);
+        return reservation.toBuilder()
+                .clearPath()
+                .addAllPath(route.links())
+                .addAllEarlierRefusals(earlierRefusals)
+                .setMayShareLinks(reservation.getMayShareLinks() || search.hasRelaxedFixedRoute());
     }
 
     private Refusal createRefusal(Refusal.Reason reason, String detail) {

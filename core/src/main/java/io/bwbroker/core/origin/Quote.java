@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.proto.Alternatives;
@@ -11,6 +12,7 @@ import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the route and the price that a request would get now. It holds and records nothing. */
 final class Quote extends Negotiation {
@@ -18,6 +20,7 @@ final class Quote extends Negotiation {
             AttemptContext.newBuilder().setWantsAlternatives(true).build();
 
     private final List<Alternatives> linkAlternatives = new ArrayList<>();
+    private @Nullable QuotedLoads siblingLoads;
 
     Quote(Coordinator coordinator, Reservation reservation, RouteSearch search, RequestQueue.Permit permit) {
         super(coordinator, reservation, search, permit, new Deadline(coordinator));
@@ -26,6 +29,15 @@ final class Quote extends Negotiation {
     /** Returns the alternatives of each link that has refused, if the request asks for them. */
     List<Alternatives> getLinkAlternatives() {
         return linkAlternatives;
+    }
+
+    void setSiblingLoads(QuotedLoads loads) {
+        siblingLoads = loads;
+    }
+
+    @Override
+    LocalAttempt addReplacedAttempts(LocalAttempt local) {
+        return siblingLoads == null ? local : siblingLoads.addToAttempt(local);
     }
 
     @Override

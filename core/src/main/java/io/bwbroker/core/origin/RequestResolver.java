@@ -1,6 +1,5 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Iterables;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
@@ -8,6 +7,7 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.BackupLegs;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.NamedPart;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -30,12 +30,12 @@ import io.bwbroker.proto.ReservationRequest;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,7 +199,11 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
     /** Returns whether the undecided {@code reservation} must take its path. Otherwise that is only the route to try first. */
     static boolean hasFixedPath(Reservation reservation) {
         ReservationRequest request = Requests.getEffective(reservation);
-        return request.hasPath() || (request.hasExtendedRequestId() && !reservation.getMayShareLinks());
+        return request.hasPath()
+                || (request.hasExtendedRequestId() && !reservation.getMayShareLinks())
+                || FeedPlanner.isRemainder(reservation)
+                // Its price limit counts on the credit that the domains of this path have quoted.
+                || (reservation.getRequest().getReroute() && reservation.hasReplacedCreditMicros());
     }
 
     RouteSearch createRouteSearch(Reservation reservation) {
@@ -263,7 +267,18 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                             .skip(1)
                             .toList());
         }
+        if (fixedRoute != null && reservation.getRequest().hasExtendedRequestId()) {
+            search.setOutageExclusions(Stream.of(diverse, exclusions).distinct().toList());
+            if (!diverse.allowsRoute(fixedRoute) && hasGivenUpDiversity(reservation)) {
+                search.setFallbackExclusions(List.of(exclusions));
+            }
+        }
         return search;
+    }
+
+    /** Returns whether an outage has permitted the legs of the feed of {@code extension} to share links. */
+    private boolean hasGivenUpDiversity(Reservation extension) {
+        return feeds.getFeed(extension).listBooked().stream().anyMatch(Reservation::getMayShareLinks);
     }
 
     private static Exclusions addRoutes(Exclusions exclusions, List<Route> routes) {
@@ -329,14 +344,17 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         // A backup that a move has left behind gets its extra time where the feed is now.
         long startS = last == null ? feed.getIntent().getEndS() : last.getEndS();
         if (last == null) {
-            last = Iterables.getLast(feed.listBooked(base.getLegId()), null);
+            last = feed.listBooked(base.getLegId()).stream()
+                    .max(Comparator.comparingLong(Reservation::getEndS))
+                    .orElse(null);
             if (last != null && (hasOwnTime(base) || overlapsLeg(feed.listBooked(base.getLegId()), request, startS))) {
                 startS = last.getEndS();
             }
         }
         if (last == null
                 || feed.feed().getReleased()
-                || (isReleasedWithoutReplacement(base) && !Reservations.isSettled(base))) {
+                // A revision that releases a part has moved the leg's time to the others.
+                || (isReleasedWithoutReplacement(base) && !Reservations.isSettled(base) && !base.hasGroupRelease())) {
             throw createReleasedError("extends", base);
         }
         if (feed.getIntent().getEndS() <= reservation.getArrivalMs() / 1000) {
@@ -361,6 +379,10 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
             reservation.setEffectiveRequest(Requests.getEffective(reservation.build()).toBuilder()
                     .setPath(Path.newBuilder().addAllLinks(last.getPathList())));
         }
+        if (Requests.getEffective(last).hasDiverseFromPath()) {
+            reservation.setEffectiveRequest(Requests.getEffective(reservation.build()).toBuilder()
+                    .setDiverseFromPath(Requests.getEffective(last).getDiverseFromPath()));
+        }
     }
 
     /** The loser of a race is refused rather than rejected, so a reservation that was replaced passes here. */
@@ -374,7 +396,8 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
         if (feed.feed().getReleased() && feed.feed().getDeleted()) {
             throw createReleasedError("replaces", feed);
         }
-        Reservation old = Objects.requireNonNullElse(feed.findPresentVersion(named), named);
+        NamedPart part = NamedPart.resolve(feed, named);
+        Reservation old = part.present();
         ReservationRequest request =
                 sent.toBuilder().setReplaces(old.getRequestId()).build();
         reservation
@@ -396,10 +419,21 @@ record RequestResolver(DomainState state, LeaderLog log, BrokerEnvironment envir
                 request.hasDurationS() || request.hasEndS()
                         ? request
                         : request.toBuilder()
-                                .setDurationS(old.getEndS() - old.getStartS())
+                                .setDurationS(old.getEndS() - part.startS())
                                 .build(),
-                request.hasStartS() ? request.getStartS() : old.getStartS());
-        if (reservation.getStartS() >= old.getStartS() && reservation.getStartS() < old.getEndS()) {
+                request.hasStartS() ? request.getStartS() : part.startS());
+        if (part.hasOtherTime(nowS)) {
+            if (reservation.getStartS() != part.startS()
+                    || !Reservations.getLeg(reservation.build()).equals(Reservations.getLeg(old))) {
+                throw new InvalidInputException(
+                        "replaces",
+                        "a revision has merged " + named.getRequestId() + " into " + old.getRequestId()
+                                + ", so its start, sites and bandwidth cannot change alone");
+            }
+            reservation.setStartS(old.getStartS());
+        }
+        boolean running = old.getStartS() <= nowS && nowS < old.getEndS();
+        if (running || (reservation.getStartS() >= old.getStartS() && reservation.getStartS() < old.getEndS())) {
             // The old reservation has delivered the time until now, and stays charged for it.
             reservation.setStartS(Math.max(reservation.getStartS(), nowS));
         }

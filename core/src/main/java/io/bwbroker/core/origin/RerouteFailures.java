@@ -17,11 +17,15 @@ import java.util.stream.Stream;
 final class RerouteFailures {
     private static final int MAX_SEARCH_COUNT = 4096;
 
-    /** What determines the routes that a reroute may take. */
+    /** A refusal can depend on more than the origin knows, such as a rule on the request, so each reroute is tried in one of this many passes. */
+    private static final int MAX_SKIPPED_PASS_COUNT = 32;
+
+    /** What determines the routes that a reroute may take. Its own load on {@code oldPath} counts as free. */
     private record Search(
             String customer,
             String source,
             String destination,
+            List<String> oldPath,
             List<String> failedLinks,
             List<List<String>> avoidedPaths,
             boolean mayShareLinks) {}
@@ -30,7 +34,26 @@ final class RerouteFailures {
     private record Failure(Refusal refusal, Reservation reroute, boolean hasNoRoute) {}
 
     private final Map<Search, Failure> failuresBySearch = new HashMap<>();
+    /** The reroutes that have been in progress for long, and probably wait for the holds of an unreachable domain. */
+    private final Map<Search, Reservation> stalledBySearch = new HashMap<>();
+
     private int failureCount;
+    private int passCount;
+
+    void startPass() {
+        failuresBySearch.clear();
+        failureCount = 0;
+        passCount++;
+    }
+
+    void clearStalls() {
+        stalledBySearch.clear();
+    }
+
+    void addStall(FeedPlanner planner, Reservation old) {
+        Reservation reroute = planner.planReroute(old, old.getTotalMicros());
+        stalledBySearch.put(createSearch(planner, old, reroute), reroute);
+    }
 
     static boolean isTransient(Refusal refusal) {
         return refusal.getReason() == Refusal.Reason.TIMEOUT || refusal.getReason() == Refusal.Reason.UNREACHABLE;
@@ -56,11 +79,17 @@ final class RerouteFailures {
 
     /** Up to a page of reservations without a stored refusal are tried in any case, so that their customers learn the cause. */
     boolean mustFail(FeedPlanner planner, Reservation old) {
-        if (failuresBySearch.isEmpty()) {
+        if ((failuresBySearch.isEmpty() && stalledBySearch.isEmpty())
+                || (old.getRequestId().hashCode() + passCount) % MAX_SKIPPED_PASS_COUNT == 0) {
             return false;
         }
         Reservation reroute = planner.planReroute(old, old.getTotalMicros());
-        Failure failure = failuresBySearch.get(createSearch(planner, old, reroute));
+        Search search = createSearch(planner, old, reroute);
+        Reservation stalled = stalledBySearch.get(search);
+        if (stalled != null && reroute.getMbps() >= stalled.getMbps() && Reservations.overlap(reroute, stalled)) {
+            return true;
+        }
+        Failure failure = failuresBySearch.get(search);
         if (failure == null
                 || (failureCount < Sweep.PAGE_SIZE && !isReported(planner.getState(), old, failure.refusal))) {
             return false;
@@ -92,6 +121,7 @@ final class RerouteFailures {
                 old.getCustomer(),
                 old.getSource(),
                 old.getDestination(),
+                List.copyOf(old.getPathList()),
                 Disruptions.listFailedLinks(old, planner.getNowS()),
                 Stream.concat(
                                 Stream.of(Requests.getEffective(old)

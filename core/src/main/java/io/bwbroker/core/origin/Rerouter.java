@@ -8,6 +8,7 @@ import io.bwbroker.core.model.feed.HealthReport;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
+import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.LeaderLog;
@@ -21,14 +22,17 @@ import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,11 @@ final class Rerouter {
     /** No customer has this ID, so reroutes have their own share of a destination's window and leave the customers theirs. */
     private static final String SHARE_ID = "";
 
+    /** The routes whose credit one pass asks for, to separate two legs. */
+    private static final int MAX_SEPARATION_QUOTE_COUNT = 8;
+
+    private record OpenReroute(FeedPlanner planner, Reservation old, Transaction transaction) {}
+
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final ClockGuard clockGuard;
@@ -56,7 +65,10 @@ final class Rerouter {
     private final Deque<FeedState> page = new ArrayDeque<>();
 
     private final Map<FeedWatch, Long> startTimesMs = new HashMap<>();
-    private RerouteFailures failures = new RerouteFailures();
+    /** The transactions in progress, by request ID. */
+    private final Map<String, OpenReroute> openReroutes = new LinkedHashMap<>();
+
+    private final RerouteFailures failures = new RerouteFailures();
     private boolean sweeping;
     /** Whether this pass may have missed a running feed. It then leaves the scheduled ones to the next pass, which follows at once. */
     private boolean runningFeedWaits;
@@ -101,6 +113,11 @@ final class Rerouter {
         tickScheduled = false;
         // A feed that waits for an unreachable domain must not keep the others waiting.
         startTimesMs.values().removeIf(startMs -> scheduler.getMonotonicMs() - startMs >= PASS_INTERVAL_MS / 2);
+        failures.clearStalls();
+        openReroutes.values().stream()
+                .filter(open -> !open.transaction.isDecided()
+                        && scheduler.getMonotonicMs() - open.transaction.getStartMs() >= PASS_INTERVAL_MS / 2)
+                .forEach(open -> failures.addStall(open.planner, open.old));
         drainPage();
         if (sweeping) {
             scheduleTick();
@@ -112,7 +129,7 @@ final class Rerouter {
     private Sweep.PageReader<Optional<FeedState>> createPageReader() {
         sweeping = true;
         runningFeedWaits = false;
-        failures = new RerouteFailures();
+        failures.startPass();
         long nowS = feeds.getNowS();
         return (history, cursor) -> readPage(history, cursor, nowS);
     }
@@ -178,32 +195,68 @@ final class Rerouter {
         }
         triedIds.add(old.getRequestId());
         Runnable next = () -> scheduler.enqueue(() -> continueFeed(watch, triedIds));
+        if (Reservations.isDisrupted(old)) {
+            tryReroute(watch, feed, old, next);
+        } else {
+            quoteSeparation(watch, old, new ArrayList<>(), next);
+        }
+    }
+
+    /** Only the domains that stay on the path credit the setup fee of the undisrupted {@code old}, so its limit depends on the route. */
+    private void quoteSeparation(FeedWatch watch, Reservation old, List<Route> costlyRoutes, Runnable next) {
+        FeedState feed = findWithCandidate(watch, old);
+        if (feed == null || costlyRoutes.size() == MAX_SEPARATION_QUOTE_COUNT) {
+            tryReroute(watch, old, next);
+            return;
+        }
+        Reservation reroute = planReroute(feed, old, old.getTotalMicros(), getPlanTimeMs(old));
+        startQuote(reroute, costlyRoutes, next, result -> {
+            FeedState current = findWithCandidate(watch, old);
+            if (current == null || result.hasRefusal()) {
+                tryReroute(watch, old, next);
+                return;
+            }
+            Reservation quoted =
+                    planReroute(current, old, result.getReplacedCreditMicros(), reroute.getArrivalMs()).toBuilder()
+                            .setReplacedCreditMicros(result.getReplacedCreditMicros())
+                            .clearPath()
+                            .addAllPath(result.getPathList())
+                            .build();
+            if (result.getTotalMicros() > quoted.getRequest().getMaxPriceMicros()) {
+                costlyRoutes.add(Reservations.getRoute(result));
+                quoteSeparation(watch, old, costlyRoutes, next);
+            } else {
+                startTransaction(current, old, quoted, next);
+            }
+        });
+    }
+
+    private void tryReroute(FeedWatch watch, Reservation old, Runnable next) {
+        FeedState feed = findWithCandidate(watch, old);
+        if (feed == null) {
+            next.run();
+        } else {
+            tryReroute(watch, feed, old, next);
+        }
+    }
+
+    private void tryReroute(FeedWatch watch, FeedState feed, Reservation old, Runnable next) {
         Reservation reroute = planReroute(feed, old);
         if (!feed.feed().containsRefusedReroutes(old.getRequestId())) {
             startTransaction(feed, old, reroute, next);
             return;
         }
-        // A quote stores no refusal. Only the first refusal, and the first lasting one, are stored to tell the customer
-        // why.
-        RequestQueue.Permit permit = createPermit(reroute);
-        Quote quote;
-        try {
-            quote = new Quote(coordinator, reroute, coordinator.getResolver().createRouteSearch(reroute), permit);
-        } catch (InvalidInputException _) {
-            // A site has left the directory, which the stored refusal says.
-            permit.release();
-            next.run();
-            return;
-        }
-        quote.addListener(null, result -> {
-            permit.release();
-            FeedState current = findUnlocked(watch);
+        // A quote stores no refusal. Only the first one, and the first lasting one, are stored for the customer.
+        startQuote(reroute, List.of(), next, result -> {
             if (result.hasRefusal() && RerouteFailures.isReported(feed, old, result.getRefusal())) {
                 failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
-            } else if (current != null
-                    && new FeedPlanner(current, feeds.getNowS())
-                            .listRerouteCandidates()
-                            .contains(old)) {
+                next.run();
+                return;
+            }
+            FeedState current = findWithCandidate(watch, old);
+            if (current == null) {
+                next.run();
+            } else {
                 startTransaction(
                         current,
                         old,
@@ -212,31 +265,58 @@ final class Rerouter {
                                 .addAllPath(result.getPathList())
                                 .build(),
                         next);
-                return;
             }
-            next.run();
+        });
+    }
+
+    /** Runs {@code onInvalid} in place of {@code onResult} if a site has left the directory. */
+    private void startQuote(
+            Reservation reroute, List<Route> costlyRoutes, Runnable onInvalid, Consumer<Reservation> onResult) {
+        RouteSearch search;
+        try {
+            search = coordinator.getResolver().createRouteSearch(reroute);
+        } catch (InvalidInputException _) {
+            onInvalid.run();
+            return;
+        }
+        costlyRoutes.forEach(search::excludeDomainSequence);
+        RequestQueue.Permit permit = createPermit(reroute);
+        Quote quote = new Quote(coordinator, reroute, search, permit);
+        quote.addListener(null, result -> {
+            permit.release();
+            onResult.accept(result);
         });
         coordinator.startNegotiation(quote);
     }
 
+    /** As {@link #findUnlocked}, but also null if {@code old} needs no reroute any more. */
+    private @Nullable FeedState findWithCandidate(FeedWatch watch, Reservation old) {
+        FeedState feed = findUnlocked(watch);
+        return feed != null
+                        && new FeedPlanner(feed, feeds.getNowS())
+                                .listRerouteCandidates()
+                                .contains(old)
+                ? feed
+                : null;
+    }
+
     private void startTransaction(FeedState feed, Reservation old, Reservation reroute, Runnable next) {
-        coordinator
-                .startTransaction(null, List.of(reroute), createPermit(reroute))
-                .getMembers()
-                .getFirst()
-                .addListener(null, result -> {
-                    if (result.hasRefusal()) {
-                        failures.addFailure(new FeedPlanner(feed, reroute.getArrivalMs() / 1000), old, result);
-                        FeedState current = feeds.getFeed(old);
-                        Feed.Builder refused = current.feed().toBuilder()
-                                .putRefusedReroutes(
-                                        old.getRequestId(), !RerouteFailures.isTransient(result.getRefusal()));
-                        current.compactLabels(refused);
-                        log.append(LogRecord.newBuilder()
-                                .setFeed(FeedRecord.newBuilder().setFeed(refused)));
-                    }
-                    next.run();
-                });
+        FeedPlanner planner = new FeedPlanner(feed, reroute.getArrivalMs() / 1000);
+        Transaction transaction = coordinator.startTransaction(null, List.of(reroute), createPermit(reroute));
+        openReroutes.put(reroute.getRequestId(), new OpenReroute(planner, old, transaction));
+        transaction.getMembers().getFirst().addListener(null, result -> {
+            openReroutes.remove(reroute.getRequestId());
+            if (result.hasRefusal()) {
+                failures.addFailure(planner, old, result);
+                FeedState current = feeds.getFeed(old);
+                Feed.Builder refused = current.feed().toBuilder()
+                        .putRefusedReroutes(old.getRequestId(), !RerouteFailures.isTransient(result.getRefusal()));
+                current.compactLabels(refused);
+                log.append(
+                        LogRecord.newBuilder().setFeed(FeedRecord.newBuilder().setFeed(refused)));
+            }
+            next.run();
+        });
     }
 
     private void finishFeed(FeedWatch watch, @Nullable FeedState feed) {
@@ -294,10 +374,17 @@ final class Rerouter {
                 .toList();
     }
 
+    /** The second can change after {@code old} was found to be live. */
+    private long getPlanTimeMs(Reservation old) {
+        return Math.min(coordinator.getEnvironment().getDomainTimeMs(), old.getEndS() * 1000 - 1);
+    }
+
     private Reservation planReroute(FeedState feed, Reservation old) {
-        // The second can change after old was found to be live.
-        long nowMs = Math.min(coordinator.getEnvironment().getDomainTimeMs(), old.getEndS() * 1000 - 1);
-        long creditMicros = Reservations.sumCreditsMicros(Release.begin(log, old, nowMs / 1000));
+        long nowMs = getPlanTimeMs(old);
+        return planReroute(feed, old, Reservations.sumCreditsMicros(Release.begin(log, old, nowMs / 1000)), nowMs);
+    }
+
+    private Reservation planReroute(FeedState feed, Reservation old, long creditMicros, long nowMs) {
         return new FeedPlanner(feed, nowMs / 1000)
                 .planReroute(old, creditMicros).toBuilder()
                         .setRequestId(coordinator.createRequestId(old.getCustomer(), "reroute-"))

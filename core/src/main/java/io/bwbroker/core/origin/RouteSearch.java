@@ -42,7 +42,12 @@ final class RouteSearch {
     private final DomainState state;
     private final BrokerEnvironment environment;
     private final String destinationDomain;
-    private final @Nullable Route fixedRoute;
+    private @Nullable Route fixedRoute;
+
+    /** What to avoid, in turn, once a link of {@code fixedRoute} is reported out. It is empty if the route stays fixed. */
+    private List<Exclusions> outageExclusions = List.of();
+
+    private boolean fallbackTaken;
     /** The route of the replaced reservation, on which its capacity and its setup fees count, or a planned one. */
     private @Nullable Route firstRoute;
 
@@ -87,6 +92,15 @@ final class RouteSearch {
         fallbackExclusions = exclusions;
     }
 
+    void setOutageExclusions(List<Exclusions> exclusions) {
+        outageExclusions = exclusions;
+    }
+
+    /** Returns whether an extension has given up its leg's path, or its diversity. */
+    boolean hasRelaxedFixedRoute() {
+        return fallbackTaken && !outageExclusions.isEmpty();
+    }
+
     /** Tries {@code route} first, unless even the last fallback excludes it. */
     void setFirstRoute(Route route) {
         firstRoute = route;
@@ -121,6 +135,7 @@ final class RouteSearch {
     }
 
     private void takeFallback() {
+        fallbackTaken = true;
         initialExclusions = fallbackExclusions.getFirst();
         fallbackExclusions = fallbackExclusions.subList(1, fallbackExclusions.size());
         knowledge = null;
@@ -179,6 +194,11 @@ final class RouteSearch {
     }
 
     void addRefusal(Route route, Refusal refusal) {
+        if (fixedRoute != null && refusal.getLinkOut() && !outageExclusions.isEmpty()) {
+            fixedRoute = null;
+            fallbackExclusions = outageExclusions;
+            takeFallback();
+        }
         refusalCount++;
         if (refusal.getReason() == Refusal.Reason.TIMEOUT) {
             undecidedDomain = refusal.getDomain();

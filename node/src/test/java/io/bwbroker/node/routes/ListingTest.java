@@ -94,6 +94,45 @@ class ListingTest extends ThreadingFixture {
     }
 
     @Test
+    void marksFeedsWithACommitUnderWayAsUncertain() throws Exception {
+        startWithCharges(0);
+        Reservation booked = Reservation.newBuilder()
+                .setCustomer("jelvane")
+                .setSource("stadium")
+                .setDestination("studio")
+                .setMbps(1)
+                .build();
+        Reservation released = booked.toBuilder()
+                .setPhase(Reservation.Phase.RELEASED)
+                .setReleasedAtS(1)
+                .build();
+        Reservation committing =
+                booked.toBuilder().setPhase(Reservation.Phase.COMMITTING).build();
+        Reservation backup = committing.toBuilder()
+                .setRequestId("backup")
+                .setFeedId("continued")
+                .build();
+        domain.run(() -> {
+            for (Reservation row : List.of(
+                    backup,
+                    released.toBuilder().setRequestId("continued").build(),
+                    committing.toBuilder().setRequestId("recovered").build(),
+                    released.toBuilder().setRequestId("released").build())) {
+                store.put(StoreKeys.createReservationKey("jelvane", row.getRequestId()), row);
+            }
+            store.put(Table.OPEN_RESERVATION.createKey(StoreKeys.createReservationKey("jelvane", "backup")), backup);
+        });
+
+        JsonNode page =
+                domain.createClient(0, HTTP_2, CUSTOMER_TOKEN).get("/v1/feeds").expectJson(200);
+
+        assertThat(page.get("feeds"))
+                .extracting(feed ->
+                        feed.get("feed_id").asText() + " " + feed.get("state").asText() + " " + feed.has("uncertain"))
+                .containsExactly("continued ended true", "recovered ended true", "released released false");
+    }
+
+    @Test
     void boundsScanOfFilteredPage() throws Exception {
         startWithCharges(0);
         int reservationCount = ReservationPage.MAX_SCANNED_COUNT + 1_500;

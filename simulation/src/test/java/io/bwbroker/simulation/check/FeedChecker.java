@@ -80,8 +80,36 @@ final class FeedChecker {
             }
             if (reservation.getRequest().hasExtendedRequestId()) {
                 checkExtension(reservation);
+            } else if (!reservation.getRequestedReplaces().isEmpty()) {
+                checkIndirectReplacement(reservation);
             }
         }
+    }
+
+    /** A reroute or a revision of a running reservation does not move its start, and no revision lengthens extra time. */
+    private void checkIndirectReplacement(Reservation replacement) {
+        Reservation named = getReservation(replacement.getRequestedReplaces());
+        Reservation old = getReservation(replacement.getRequest().getReplaces());
+        long feedStartS = feedsById.get(replacement.getFeedId()).getIntent().getStartS();
+        long startS = old.getStartS();
+        if (old.getStartS() <= old.getArrivalMs() / 1000 && feedStartS < startS) {
+            startS = feedStartS < named.getStartS() && named.getStartS() <= startS ? named.getStartS() : feedStartS;
+        }
+        boolean addedByRevision = named.hasIntent()
+                && !named.getRequest().hasReplaces()
+                && named.getStartS() > Math.max(named.getIntent().getStartS(), named.getArrivalMs() / 1000);
+        if (named.getRequest().hasExtendedRequestId() || addedByRevision) {
+            startS = Math.max(startS, named.getStartS() + old.getEndS() - named.getEndS());
+        }
+        verify(
+                replacement.getEndS() == RequestChecker.computeEndS(replacement.getRequest(), startS, old.getEndS()),
+                "%s does not count its time from start_s=%s",
+                replacement,
+                startS);
+    }
+
+    private Reservation getReservation(String requestId) {
+        return origin.getReservations().get(CheckedClient.getReservationId(origin.getId(), requestId));
     }
 
     private void checkNotDeleted(Reservation member) {
@@ -124,7 +152,13 @@ final class FeedChecker {
         long lastEndS = legEndS;
         verify(
                 legLeftBehind
-                        ? List.of(feedEndS, parts.getLast().getEndS()).contains(extension.getStartS())
+                        ? List.of(
+                                                feedEndS,
+                                                parts.stream()
+                                                        .mapToLong(Reservation::getEndS)
+                                                        .max()
+                                                        .orElseThrow())
+                                        .contains(extension.getStartS())
                                 && parts.stream().noneMatch(part -> Reservations.overlap(part, extension))
                         : extension.getStartS()
                                 == (feedEndS <= extension.getArrivalMs() / 1000

@@ -31,11 +31,10 @@ final class RequestChecker {
             verify(
                     result.getMbps() == (request.hasMbps() ? request.getMbps() : old.getMbps())
                             && result.getDestination().equals(old.getDestination())
-                            && result.getEndS()
-                                    == (request.hasStartS() ? request.getStartS() : old.getStartS())
-                                            + (request.hasDurationS()
-                                                    ? request.getDurationS()
-                                                    : old.getEndS() - old.getStartS()),
+
+                            // FeedChecker has the feed's start, on which the time of a rerouted or revised one depends.
+                            && (!result.getRequestedReplaces().isEmpty()
+                                    || result.getEndS() == computeEndS(request, old.getStartS(), old.getEndS())),
                     "the request\n%s\ngot\n%s",
                     request,
                     result);
@@ -67,6 +66,14 @@ final class RequestChecker {
             valid &= !primary.getReplacedBy().isEmpty() || areDiverse(primary, result);
         }
         verify(valid, "the request\n%s\ngot\n%s", request, result);
+    }
+
+    /** Returns the end that {@code replacement} asks for, in place of {@code [oldStartS, oldEndS)}. */
+    static long computeEndS(ReservationRequest replacement, long oldStartS, long oldEndS) {
+        return replacement.hasEndS()
+                ? replacement.getEndS()
+                : (replacement.hasStartS() ? replacement.getStartS() : oldStartS)
+                        + (replacement.hasDurationS() ? replacement.getDurationS() : oldEndS - oldStartS);
     }
 
     static boolean areDiverse(Reservation first, Reservation second) {

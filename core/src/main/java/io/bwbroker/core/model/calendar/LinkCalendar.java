@@ -47,7 +47,7 @@ public final class LinkCalendar {
     }
 
     /** Returns whether an outage or a maintenance window in the interval lowers the capacity from {@code mbps} or more to less. */
-    boolean isReducedBelow(long startS, long endS, long mbps) {
+    public boolean isReducedBelow(long startS, long endS, long mbps) {
         return mbps <= capacityMbps && getRemainingMbps(new Calendar(), startS, endS) < mbps;
     }
 

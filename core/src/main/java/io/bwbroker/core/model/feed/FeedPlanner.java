@@ -16,6 +16,7 @@ import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -86,7 +87,8 @@ public final class FeedPlanner {
         boolean separatesLegs = hasGivenUpDiversity();
         return state.listLive(nowS).stream()
                 .filter(reservation -> Reservations.isImpaired(reservation, nowS)
-                        ? reservation.getPathList().containsAll(Disruptions.listFailedLinks(reservation, nowS))
+                        ? !Collections.disjoint(
+                                reservation.getPathList(), Disruptions.listFailedLinks(reservation, nowS))
                         : separatesLegs && sharingBackupIds.get().contains(reservation.getRequestId()))
                 .toList();
     }
@@ -113,6 +115,24 @@ public final class FeedPlanner {
         reroute.getEffectiveRequestBuilder().clearPath();
         reroute.getRequestBuilder().setReroute(true).setMaxPriceMicros(limitMicros - spentMicros);
         return reroute.build();
+    }
+
+    /** Returns the replacement {@code requestId} that keeps, on the same path, the time that precedes {@code released} in its reservation. */
+    public Reservation.Builder planRemainder(NamedPart released, String requestId) {
+        Reservation old = released.present();
+        Reservation.Builder remainder = createReservation(
+                new Part(old, Math.max(nowS, old.getStartS()), released.startS()),
+                old.getLegId(),
+                Reservations.getLeg(old));
+        remainder.getEffectiveRequestBuilder().clearMaxPriceMicros();
+        // It starts a chain of its own, so that a repeated release does not apply to it.
+        return remainder.setRequestId(requestId).setOriginalRequestId(requestId).setMayShareLinks(degraded.get());
+    }
+
+    /** Returns whether {@code reservation} is a result of {@link #planRemainder}. */
+    public static boolean isRemainder(Reservation reservation) {
+        return !reservation.getOriginalRequestId().isEmpty()
+                && reservation.getOriginalRequestId().equals(reservation.getRequestId());
     }
 
     /** Clips the leg's reservations to the remaining interval, and then closes the gaps between them. */
@@ -218,6 +238,10 @@ public final class FeedPlanner {
             request =
                     Requests.inheritConstraints(request.build(), Requests.getEffective(template), keepsPath)
                             .toBuilder();
+            if (part.old == null && template.getRequest().hasExtendedRequestId()) {
+                // The limit of one extension is not the feed's.
+                request.clearMaxPriceMicros();
+            }
             reservation.addAllPath(template.getPathList());
         }
         if (!legId.isEmpty() && !request.hasDiverseFrom()) {

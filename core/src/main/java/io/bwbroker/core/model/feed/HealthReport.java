@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.feed;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
@@ -7,6 +8,8 @@ import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.Reservation;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Compares a feed's health with what its events have said so far, and sets the time at which the origin must look at it again. */
@@ -44,8 +47,15 @@ public final class HealthReport {
                         event.setType(health == Feed.Health.OK ? Event.Type.PROTECTED : Event.Type.UNPROTECTED));
             }
         }
-        if (!hasOutage) {
-            feed.clearRefusedReroutes();
+        if (!hasOutage && feed.getRefusedReroutesCount() > 0) {
+            // The reroutes that separate two legs go on without an outage.
+            Set<String> candidateIds = new FeedPlanner(state, nowS)
+                    .listRerouteCandidates().stream()
+                            .map(Reservation::getRequestId)
+                            .collect(Collectors.toSet());
+            feed.clearRefusedReroutes()
+                    .putAllRefusedReroutes(
+                            Maps.filterKeys(state.feed().getRefusedReroutesMap(), candidateIds::contains));
         }
         OptionalLong dueS = uncertain ? OptionalLong.of(0) : findDueS(state, health, nowS);
         if (dueS.isPresent() && !feed.hasWatch()) {

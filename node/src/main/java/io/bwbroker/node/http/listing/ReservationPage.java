@@ -1,9 +1,11 @@
 package io.bwbroker.node.http.listing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Suppliers;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.json.Json;
@@ -12,7 +14,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one page of a customer's reservations or feeds, in the order of their IDs. */
 public final class ReservationPage implements ChunkSource {
@@ -34,6 +40,7 @@ public final class ReservationPage implements ChunkSource {
     private final ReservationQuery query;
     private final long nowS;
     private final Map<String, FeedState> feedsById = new HashMap<>();
+    private final Supplier<Set<String>> changingFeedIds = Suppliers.memoize(this::readChangingFeedIds);
     private int cachedReservationCount;
     private String lastRequestId;
     private int scannedCount;
@@ -70,7 +77,24 @@ public final class ReservationPage implements ChunkSource {
     }
 
     private boolean visitReservation(JsonGenerator json, Reservation reservation, BooleanSupplier isChunkFull) {
-        FeedState feed = kind == Kind.FEEDS ? FeedState.findStartedBy(history.view()::get, reservation) : null;
+        FeedState feed = kind == Kind.FEEDS ? findStartedFeed(reservation) : null;
+        boolean uncertain = Reservations.isCommitting(reservation);
+        if (feed != null
+                && feed.feed().getReleased()
+                && changingFeedIds.get().contains(feed.feed().getFeedId())) {
+            // The release of its last reservation does not wait for a decided change, which continues the feed.
+            feed = new FeedState(feed.feed().toBuilder().clearReleased().build(), feed.reservations());
+            uncertain = true;
+        }
+        return visitRow(json, reservation, feed, uncertain, isChunkFull);
+    }
+
+    private boolean visitRow(
+            JsonGenerator json,
+            Reservation reservation,
+            @Nullable FeedState feed,
+            boolean uncertain,
+            BooleanSupplier isChunkFull) {
         boolean matches =
                 kind == Kind.FEEDS ? feed != null && query.matches(feed, nowS) : query.matches(reservation, nowS);
         truncated = scannedCount == MAX_SCANNED_COUNT || (matches && writtenCount == query.limit());
@@ -87,6 +111,9 @@ public final class ReservationPage implements ChunkSource {
                         ReservationDocuments.writeReservation(json, origin, addLists(reservation), nowS);
                     } else {
                         FeedDocuments.writeFeed(json, origin, feed, nowS);
+                        if (uncertain) {
+                            json.writeBooleanField("uncertain", true);
+                        }
                     }
                 });
             } catch (IOException e) {
@@ -95,6 +122,32 @@ public final class ReservationPage implements ChunkSource {
         }
         suspended = isChunkFull.getAsBoolean() || scannedCount % MAX_SCANNED_COUNT_PER_CHUNK == 0;
         return !suspended;
+    }
+
+    /** Includes the feed of a {@code COMMITTING} reservation that a recovery has returned, whose client has probably seen 201. */
+    private @Nullable FeedState findStartedFeed(Reservation reservation) {
+        boolean recovered = Reservations.isCommitting(reservation)
+                && Reservations.getFeedId(reservation).equals(reservation.getRequestId())
+                && history.view()
+                                .get(
+                                        StoreKeys.Table.OPEN_RESERVATION.createKey(Reservations.createKey(reservation)),
+                                        Reservation.parser())
+                        == null;
+        return recovered
+                ? FeedState.load(history.view()::get, reservation)
+                : FeedState.findStartedBy(history.view()::get, reservation);
+    }
+
+    private Set<String> readChangingFeedIds() {
+        return history
+                .listRows(
+                        StoreKeys.Table.OPEN_RESERVATION,
+                        Reservation.parser(),
+                        open -> open.getCustomer().equals(customer)
+                                && !open.getFeedId().isEmpty())
+                .stream()
+                .map(Reservation::getFeedId)
+                .collect(Collectors.toSet());
     }
 
     private Reservation addLists(Reservation reservation) {

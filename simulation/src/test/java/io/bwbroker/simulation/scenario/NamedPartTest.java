@@ -1,0 +1,127 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
+import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
+import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Calls that name a reservation which the origin has rerouted or revised. */
+class NamedPartTest {
+    private final FeedScenario feeds = new FeedScenario(2, true);
+
+    @ParameterizedTest
+    @CsvSource({"false, 1800", "true, 1800", "false, 3600"})
+    void releaseOfExtraTimeKeepsADelayedMatch(boolean byRevision, long delayS) {
+        String extraId = reserveDelayedMatch(byRevision, delayS);
+        long netMicros = feeds.sumLedgersMicros();
+        Reservation preview = feeds.<Reservation>call(
+                        "d0", (broker, callback) -> broker.quoteRelease(CUSTOMER, extraId, callback))
+                .getValue();
+
+        for (int callCount = 0; callCount < 2; callCount++) {
+            feeds.awaitReply(feeds.scenario.release(extraId)).getValue();
+
+            assertThat(feeds.getFeed().getIntent().getEndS()).isEqualTo(START_S + delayS + 3_600);
+            feeds.assertWhole();
+            assertThat(netMicros - feeds.sumLedgersMicros())
+                    .isEqualTo(3 * 1_800)
+                    .isEqualTo(Reservations.sumCreditsMicros(preview));
+        }
+    }
+
+    @Test
+    void releaseOfMergedExtraTimeReleasesNothingIfTheRestCannotBeHeld() {
+        reserveDelayedMatch(false, 1_800);
+        List<Reservation> expected = feeds.listLive(false);
+        feeds.scenario.dropTypes(Signal.Type.HOLD);
+
+        assertThat(RestoreTest.getFailureKind(feeds.awaitReply(feeds.scenario.release("extra"))))
+                .isEqualTo(Reply.Kind.UNAVAILABLE);
+        assertThat(feeds.listLive(false)).isEqualTo(expected);
+    }
+
+    @Test
+    void replacementOfMergedExtraTimeChangesOnlyItsEnd() {
+        reserveDelayedMatch(false, 1_800);
+
+        assertThat(RestoreTest.getFailureKind(feeds.scenario.reserve(
+                        "narrow", createReplacement("extra").setMbps(500))))
+                .isEqualTo(Reply.Kind.INVALID);
+        assertThat(feeds.reserve("short", createReplacement("extra").setDurationS(600))
+                        .getEndS())
+                .isEqualTo(START_S + 1_800 + 3_600 + 600);
+        feeds.assertWhole();
+    }
+
+    @Test
+    void extensionTakesTheFeedIdAfterADelayHasReleasedTheFirstReservation() {
+        reserveDelayedMatch(false, 3_600);
+
+        assertThat(feeds.extend("penalties", "feed").getStartS()).isEqualTo(START_S + 9_000);
+    }
+
+    @Test
+    void durationOfAReplacementCountsFromTheStartBeforeTheReroute() {
+        long startS = reserveReroutedMatch();
+
+        assertThat(feeds.reserve("short", createReplacement("feed").setDurationS(3_000))
+                        .getEndS())
+                .isEqualTo(startS + 3_000);
+    }
+
+    @Test
+    void moveKeepsTheDurationBeforeTheReroute() {
+        reserveReroutedMatch();
+
+        assertThat(feeds.reserve("replay", createReplacement("feed").setStartS(START_S))
+                        .getEndS())
+                .isEqualTo(START_S + 3_600);
+    }
+
+    @Test
+    void replacementsThatRepeatTheStartBuyNoDeliveredTime() {
+        long startS = reserveReroutedMatch();
+        long expectedMicros = feeds.sumLedgersMicros();
+
+        feeds.reserve("second", createReplacement("feed").setStartS(startS).setDurationS(3_600));
+        feeds.reserve("third", createReplacement("second").setStartS(startS).setDurationS(3_600));
+
+        assertThat(feeds.sumLedgersMicros()).isEqualTo(expectedMicros);
+    }
+
+    /** Returns the request ID of the extra time. */
+    private String reserveDelayedMatch(boolean byRevision, long delayS) {
+        feeds.reserve("feed", createRequest());
+        if (byRevision) {
+            feeds.revise(FeedRevision.newBuilder().setExtendS(1_800));
+        } else {
+            feeds.extend("extra", "feed");
+        }
+        feeds.revise(FeedRevision.newBuilder().setStartS(START_S + delayS));
+        return byRevision ? "feed:r0" : "extra";
+    }
+
+    /** Returns the start of the feed. */
+    private long reserveReroutedMatch() {
+        long startS = feeds.getNowS() - 800;
+        feeds.cutLink(feeds.reserve("feed", createRequest().setStartS(startS)).getPath(0));
+        assertThat(feeds.listEvents(Event.Type.REPLACED)).hasSize(1);
+        return startS;
+    }
+
+    private static ReservationRequest.Builder createReplacement(String requestId) {
+        return ReservationRequest.newBuilder().setReplaces(requestId);
+    }
+}
