@@ -20,6 +20,7 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.SignalBatches;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.DecisionRecord;
 import io.bwbroker.proto.Group;
@@ -56,6 +57,10 @@ public final class Coordinator implements OriginListener {
     private final Route localRoute;
     private final Scheduler.PeriodicCheck progressCheck;
     private final Resumer resumer;
+
+    /** A recovery confirms the reservations of a feed one by one. */
+    private final SignalBatches inheritedCommits;
+
     private final Supersessions supersessions = new Supersessions(this);
     private final PendingReleases pendingReleases = new PendingReleases(this);
 
@@ -98,6 +103,7 @@ public final class Coordinator implements OriginListener {
                 new Participant(state, log, reader, scheduler, clockGuard, environment, options, this, filter);
         this.localRoute = new Route(List.of(state.getDomainId()), List.of());
         this.resumer = new Resumer(this, reader);
+        this.inheritedCommits = new SignalBatches(reader);
         this.feeds = new Feeds(state, reader, clockGuard, environment);
         this.resolver = new RequestResolver(state, log, environment, feeds);
     }
@@ -113,6 +119,9 @@ public final class Coordinator implements OriginListener {
             supersessions.onAnswer(signal.attempt().toByteString());
         } else if (operation != null && signal.type() == Signal.Type.HELD) {
             operation.onHeld(signal.offers());
+        } else if (operation instanceof Transaction.Member member && member.mayBeConfirmed()) {
+            Signal answer = signal.toMessage();
+            inheritedCommits.handleSignal(answer, () -> member.onSignal(answer));
         } else if (operation != null) {
             operation.onSignal(signal.toMessage());
         }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class Diversity {
     private final Set<String> endingIds;
 
     /** Each feed is loaded once, rather than for each member. */
-    private final Map<String, List<Reservation>> bookedByFeedId = new HashMap<>();
+    private final Map<String, Map<Route, List<Reservation>>> bookedByFeedId = new HashMap<>();
 
     private final Map<String, Reservation> lastVersionsById = new HashMap<>();
 
@@ -62,25 +63,30 @@ final class Diversity {
             return List.of();
         }
         Reservation named = findNamed(member);
-        Map<String, List<Reservation>> candidatesByFeedId = new LinkedHashMap<>();
+        Map<String, Map<Route, List<Reservation>>> candidatesByFeedId = new LinkedHashMap<>();
         Stream.of(feeds.findReservation(member.getCustomer(), member.getFeedId()), named)
                 .filter(stored -> stored != null && Reservations.wasConfirmed(stored))
-                .forEach(stored -> candidatesByFeedId.put(Reservations.getFeedId(stored), listBooked(stored)));
-        List<Reservation> candidates = new ArrayList<>();
-        candidatesByFeedId.values().forEach(candidates::addAll);
+                .forEach(stored -> candidatesByFeedId.put(Reservations.getFeedId(stored), getBookedByRoute(stored)));
+        List<Map.Entry<Route, List<Reservation>>> candidates = new ArrayList<>();
+        candidatesByFeedId.values().forEach(bookedByRoute -> candidates.addAll(bookedByRoute.entrySet()));
         if (named != null && member.getRequest().hasDiverseFrom() && Reservations.wasConfirmed(named)) {
-            candidates.add(named);
+            candidates.add(Map.entry(Reservations.getRoute(named), List.of(named)));
         }
         // A customer's own replacement on a fixed path goes ahead, and leaves the backups behind.
         boolean avoidsBackups =
                 member.hasIntent() || !Requests.getEffective(member).hasPath();
+        String avoidedEndingId = named != null
+                        && member.getRequest().hasDiverseFrom()
+                        && member.getRequest().getReplaces().equals(named.getRequestId())
+                ? named.getRequestId()
+                : "";
+        Predicate<Reservation> isAvoided =
+                other -> (protects(member, named, other) || (avoidsBackups && isBackupOf(other, member)))
+                        && (!endingIds.contains(other.getRequestId())
+                                || other.getRequestId().equals(avoidedEndingId));
         return candidates.stream()
-                .filter(other -> protects(member, named, other) || (avoidsBackups && isBackupOf(other, member)))
-                .filter(other -> !endingIds.contains(other.getRequestId())
-                        || (member.getRequest().hasDiverseFrom()
-                                && other.equals(named)
-                                && member.getRequest().getReplaces().equals(other.getRequestId())))
-                .map(Reservations::getRoute)
+                .filter(candidate -> candidate.getValue().stream().anyMatch(isAvoided))
+                .map(Map.Entry::getKey)
                 .distinct()
                 .toList();
     }
@@ -94,16 +100,17 @@ final class Diversity {
                 .filter(backup -> isBackupOf(backup, member))
                 .map(backup -> List.copyOf(backup.getPathList()))
                 .collect(Collectors.toSet());
-        return listBooked(member).stream()
-                .filter(booked -> !paths.isEmpty() && paths.contains(List.copyOf(booked.getPathList())))
-                .map(Reservations::getRoute)
-                .distinct()
+        return getBookedByRoute(member).keySet().stream()
+                .filter(route -> paths.contains(route.links()))
                 .toList();
     }
 
-    private List<Reservation> listBooked(Reservation member) {
+    private Map<Route, List<Reservation>> getBookedByRoute(Reservation member) {
         return bookedByFeedId.computeIfAbsent(
-                Reservations.getFeedId(member), _ -> feeds.getFeed(member).listBooked());
+                Reservations.getFeedId(member),
+                _ -> feeds.getFeed(member).listBooked().stream()
+                        .collect(Collectors.groupingBy(
+                                Reservations::getRoute, LinkedHashMap::new, Collectors.toList())));
     }
 
     void checkDepth(Reservation member) {
@@ -127,7 +134,7 @@ final class Diversity {
     private @Nullable Reservation findNamed(Reservation member) {
         String requestId = Requests.getEffective(member).getDiverseFrom();
         return members.stream()
-                .filter(sibling -> sibling.getRequestId().equals(requestId) && !sibling.equals(member))
+                .filter(sibling -> isSameId(sibling.getRequestId(), requestId) && !sibling.equals(member))
                 .findFirst()
                 .orElseGet(() -> member.getRequest().hasDiverseFrom()
                         ? lastVersionsById.computeIfAbsent(
@@ -148,7 +155,7 @@ final class Diversity {
     }
 
     private static boolean protects(Reservation member, @Nullable Reservation named, Reservation other) {
-        if (other.equals(member)) {
+        if (isSameId(other.getRequestId(), member.getRequestId()) && other.equals(member)) {
             return false;
         }
         // Otherwise the reroute that is to end the sharing of links could take the same links again.
@@ -157,7 +164,7 @@ final class Diversity {
         }
         if (named != null
                 && member.getRequest().hasDiverseFrom()
-                && Reservations.getOriginalId(other).equals(Reservations.getOriginalId(named))) {
+                && isSameId(Reservations.getOriginalId(other), Reservations.getOriginalId(named))) {
             return true;
         }
         return Reservations.overlap(member, other)
@@ -165,15 +172,20 @@ final class Diversity {
     }
 
     private static boolean isBackupOf(Reservation backup, Reservation primary) {
-        return Reservations.getFeedId(backup).equals(Reservations.getFeedId(primary))
-                && !isSameLeg(backup, primary)
-                && Reservations.overlap(backup, primary)
+        return Reservations.overlap(backup, primary)
                 && (Reservations.isPrimary(primary)
-                        || Requests.getEffective(backup).getDiverseFrom().equals(primary.getLegId()));
+                        || isSameId(Requests.getEffective(backup).getDiverseFrom(), primary.getLegId()))
+                && !isSameId(backup.getLegId(), primary.getLegId())
+                && isSameId(Reservations.getFeedId(backup), Reservations.getFeedId(primary));
     }
 
     private static boolean isSameLeg(Reservation first, Reservation second) {
-        return Reservations.getFeedId(first).equals(Reservations.getFeedId(second))
-                && first.getLegId().equals(second.getLegId());
+        return isSameId(first.getLegId(), second.getLegId())
+                && isSameId(Reservations.getFeedId(first), Reservations.getFeedId(second));
+    }
+
+    /** Each member is compared with each reservation of its feed. Their IDs can share long prefixes, but a string caches its hash. */
+    private static boolean isSameId(String first, String second) {
+        return first.hashCode() == second.hashCode() && first.equals(second);
     }
 }

@@ -49,7 +49,7 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
                 throw new IllegalStateException("the draft of a group's receipt is malformed", e);
             }
             ByteString receipt = sealer.sealHold(local.key(), content.build());
-            if (receipt.size() <= ReceiptSealer.MAX_LIST_BYTES) {
+            if (receipt.size() <= ReceiptSealer.MAX_HOLD_RECEIPT_BYTES) {
                 context.setOriginReceipt(receipt);
             }
         }

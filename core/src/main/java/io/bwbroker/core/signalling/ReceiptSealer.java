@@ -7,13 +7,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.bouncycastle.crypto.InvalidCipherTextException;
@@ -30,9 +33,18 @@ import org.jspecify.annotations.Nullable;
  */
 @Immutable
 public final class ReceiptSealer {
-    static final int MAX_LIST_BYTES = 16 << 10;
+    /** A {@code COMMIT} with one such list, and a scan page with a record of two, fit a frame. */
+    public static final int MAX_LIST_BYTES = 64 << 10;
+
+    /** Earlier releases reject a {@code HOLD} with a larger receipt. */
+    static final int MAX_HOLD_RECEIPT_BYTES = 16 << 10;
     /** Each domain of the longest path seals two release receipts. */
     private static final int MAX_LIST_COUNT = 128;
+
+    /** An offer with all refund tiers, the credit, and the header and tag. */
+    private static final int MAX_FIXED_RECEIPT_BYTES = 288;
+
+    private static final int MAX_GROUP_RECEIPT_BYTES = 4 << 10;
 
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
@@ -60,10 +72,33 @@ public final class ReceiptSealer {
         legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG, header);
     }
 
-    /** Returns {@code receipts}, which come from a neighbour, or none of them if they exceed what honest domains send. */
+    /** Returns those of {@code receipts} that fit the limits, in order. Only an earlier release or a dishonest domain seals one that does not. */
     public static ReceiptList limitSize(List<ByteString> receipts) {
         ReceiptList list = ReceiptList.copyOf(receipts);
-        return list.getContentBytes() <= MAX_LIST_BYTES && list.size() <= MAX_LIST_COUNT ? list : ReceiptList.EMPTY;
+        if (list.getContentBytes() <= MAX_LIST_BYTES && list.size() <= MAX_LIST_COUNT) {
+            return list;
+        }
+        List<ByteString> kept = new ArrayList<>();
+        int freeBytes = MAX_LIST_BYTES;
+        for (ByteString receipt : receipts.subList(0, Math.min(receipts.size(), MAX_LIST_COUNT))) {
+            if (receipt.size() <= freeBytes) {
+                kept.add(receipt);
+                freeBytes -= receipt.size();
+            }
+        }
+        return ReceiptList.copyOf(kept);
+    }
+
+    /** Returns a bound for the commit receipts of the whole path of {@code local}. Each domain's receipt repeats the replaced attempt. */
+    public static long estimateListBytes(LocalAttempt local, Reservation undecided) {
+        long domainBytes = MAX_FIXED_RECEIPT_BYTES
+                + local.context().getReplacedAttempt().size()
+                + local.context().getDisruptionsList().stream()
+                        .mapToLong(disruption -> disruption.getSerializedSize() + 3L)
+                        .sum();
+        return (local.getDomainCount() - 1) * domainBytes
+                + ReservationReceipts.reduce(undecided).getSerializedSize()
+                + MAX_GROUP_RECEIPT_BYTES;
     }
 
     public ByteString sealCommit(ByteString attempt, List<Offer> downstreamOffers, CommitReceipt receipt) {

@@ -48,7 +48,7 @@ public final class SignalValidator {
     private static @Nullable String findExtensionProblem(LocalAttempt local, Signal signal) {
         if (signal.hasContext() && !hasValidSize(signal.getContext())) {
             return "the context exceeds " + MAX_CONTEXT_BYTES + " bytes, or its origin_receipt "
-                    + ReceiptSealer.MAX_LIST_BYTES;
+                    + ReceiptSealer.MAX_HOLD_RECEIPT_BYTES;
         }
         if (!areValidDisruptions(signal.getDisruptionsList())
                 || signal.getFurtherDisruptionsCount() > Disruptions.MAX_OUTAGE_COUNT
@@ -102,7 +102,7 @@ public final class SignalValidator {
                 ? CodedOutputStream.computeBytesSize(
                         AttemptContext.ORIGIN_RECEIPT_FIELD_NUMBER, context.getOriginReceipt())
                 : 0;
-        return context.getOriginReceipt().size() <= ReceiptSealer.MAX_LIST_BYTES
+        return context.getOriginReceipt().size() <= ReceiptSealer.MAX_HOLD_RECEIPT_BYTES
                 && context.getSerializedSize() - receiptBytes <= MAX_CONTEXT_BYTES;
     }
 

@@ -40,6 +40,9 @@ public final class LeaderLog {
     /** For the members of one transaction. */
     public static final int MAX_ATOMIC_BYTES = 9 << 19;
 
+    /** Bulk work yields the state thread once it has appended this much. Each record of a large feed rewrites its row. */
+    public static final int MAX_BATCH_BYTES = 512 << 10;
+
     private static final int TARGET_ENTRY_BYTES = 256 << 10;
     private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
@@ -55,6 +58,7 @@ public final class LeaderLog {
     private final Deque<PendingEntry> proposedEntries = new ArrayDeque<>();
     private long backlogBytes;
     private long recordCount;
+    private long appendedBytes;
     private boolean atomic;
     private boolean rolledBack;
 
@@ -80,6 +84,11 @@ public final class LeaderLog {
         return recordCount;
     }
 
+    /** Returns the size of the records appended in this term. */
+    public long getAppendedBytes() {
+        return appendedBytes;
+    }
+
     public PendingEntry append(LogRecord.Builder builder) {
         LogRecord record = builder.build();
         return append(new LoggedRecord.Message(record, RecordCodec.encodeRecord(record)));
@@ -91,6 +100,7 @@ public final class LeaderLog {
         entry.addSize(record.getRecord().size());
         backlogBytes += record.getRecord().size();
         recordCount++;
+        appendedBytes += record.getRecord().size();
         newAttempt = null;
         state.applyRecord(record, entry);
         return entry;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -123,11 +124,23 @@ public final class Sweep<T> {
     }
 
     private void visitPage(Page<T> page) {
-        reading = false;
-        if (!cancelled) {
-            cursor = page.nextCursor();
-            getOutbox().trackEntries(this, () -> page.rows().forEach(visitor));
+        visitRows(page.rows().iterator(), page.nextCursor());
+    }
+
+    private void visitRows(Iterator<T> rows, @Nullable ByteString nextCursor) {
+        LeaderLog log = reader.log();
+        long maxAppendedBytes = log.getAppendedBytes() + LeaderLog.MAX_BATCH_BYTES;
+        getOutbox().trackEntries(this, () -> {
+            while (!cancelled && rows.hasNext() && log.getAppendedBytes() < maxAppendedBytes) {
+                visitor.accept(rows.next());
+            }
+        });
+        if (!cancelled && rows.hasNext()) {
+            log.runWhenAllDurable(() -> reader.scheduler().schedule(0, () -> visitRows(rows, nextCursor)));
+            return;
         }
+        reading = false;
+        cursor = cancelled ? null : nextCursor;
         advance();
     }
 

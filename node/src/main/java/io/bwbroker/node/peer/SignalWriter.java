@@ -5,12 +5,14 @@ import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Collects the signals of one session and writes them as one frame. */
 final class SignalWriter {
-    static final int MAX_BATCH_BYTES = 256 << 10;
+    static final int MAX_BATCH_BYTES = SignalCodec.MAX_FRAME_BYTES;
 
-    private static final int MAX_SIGNAL_BYTES = MAX_BATCH_BYTES - SignalCodec.MAX_HEADER_BYTES;
+    private static final Logger LOG = LoggerFactory.getLogger(SignalWriter.class);
 
     private final PeerConnection connection;
 
@@ -28,10 +30,14 @@ final class SignalWriter {
     /** Drops a signal that exceeds a frame. Only a relayed signal that a neighbour inflated can be that large. */
     void addSignal(PeerSignal signal) {
         int signalBytes = SignalCodec.getMaxBytes(signal);
-        if (signalBytes > MAX_SIGNAL_BYTES) {
+        if (signalBytes > SignalCodec.MAX_SIGNAL_BYTES) {
+            LOG.warn(
+                    "Dropped a signal that exceeds a frame: type={} maxBytes={}",
+                    signal.toMessage().getType(),
+                    signalBytes);
             return;
         }
-        if (batchBytes + signalBytes > MAX_SIGNAL_BYTES) {
+        if (batchBytes + signalBytes > SignalCodec.MAX_SIGNAL_BYTES) {
             flush();
         }
         signals.add(signal);

@@ -2,9 +2,11 @@ package io.bwbroker.simulation.federation;
 
 import com.google.common.base.Verify;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.StateMachine;
 import io.bwbroker.core.api.StateMachine.Urgency;
 import io.bwbroker.core.broker.Broker;
+import io.bwbroker.core.model.codec.SignalCodec;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.DomainConfig;
@@ -182,6 +184,15 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     @Override
     public void sendSignal(String domainId, Signal signal) {
+        // The estimate for the flat form of a signal counts its offers and receipts twice.
+        int byteCount = SignalCodec.getMaxBytes(new PeerSignal.Message(signal))
+                * (signal.getType() == Signal.Type.COMMIT ? 2 : 1);
+        Verify.verify(
+                byteCount <= SignalCodec.MAX_SIGNAL_BYTES,
+                "%s sends a %s of size=%s",
+                this,
+                signal.getType(),
+                byteCount);
         federation.getNetwork().sendSignal(this, domainId, signal);
     }
 
@@ -191,6 +202,13 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
 
     @Override
     public void logEvent(String event, String reservationId, String detail) {
+        Verify.verify(
+                !event.equals("receipts_omitted")
+                        || federation.listDomains().size()
+                                < federation.getSpec().listDomainIds().size(),
+                "%s omits receipts of %s, although no domain is impersonated",
+                this,
+                reservationId);
         federation.trace("%s logs %s %s %s", this, event, reservationId, detail);
     }
 

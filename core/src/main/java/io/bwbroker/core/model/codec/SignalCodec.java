@@ -27,7 +27,13 @@ import java.util.List;
  */
 public final class SignalCodec {
     /** A frame exceeds the sum of {@link #getMaxBytes} by at most this. */
-    public static final int MAX_HEADER_BYTES = 16;
+    private static final int MAX_HEADER_BYTES = 16;
+
+    /** Every release ends a session that has a larger frame. */
+    public static final int MAX_FRAME_BYTES = 256 << 10;
+
+    /** The limit of {@link #getMaxBytes}, summed over the signals of a frame. */
+    public static final int MAX_SIGNAL_BYTES = MAX_FRAME_BYTES - MAX_HEADER_BYTES;
 
     static final int WINDOW = 2048;
     private static final int VERSION = 3;
