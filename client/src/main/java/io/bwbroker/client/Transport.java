@@ -137,6 +137,7 @@ final class Transport implements AutoCloseable {
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
         Set<NodeConnection> untrustedNodes = new HashSet<>();
         String lastAnswer = null;
+        boolean maybeExecutedEarlier = false;
         while (true) {
             int index = preferredIndex.get();
             NodeConnection node = nodes.get(index);
@@ -159,6 +160,12 @@ final class Transport implements AutoCloseable {
                 }
                 if (RetryRules.isFinal(status)) {
                     answered = true;
+                    if (status == 404 && maybeExecutedEarlier && isOperatorRemoval(call)) {
+                        throw new OutcomeUnknownException(
+                                "the outcome of an earlier attempt of DELETE %s is unknown; domain %s does not have that element now"
+                                        .formatted(call.path(), endpoint.id()),
+                                null);
+                    }
                     return response;
                 }
                 maybeExecuted = status != 429;
@@ -178,6 +185,7 @@ final class Transport implements AutoCloseable {
                 selectNextNode(index);
                 lastResult = describeFailure(failure) + (lastAnswer == null ? "" : "; last answer: " + lastAnswer);
             }
+            maybeExecutedEarlier |= maybeExecuted;
             long delayMs = RetryRules.computeDelayMs((System.nanoTime() - startNanos) / 1_000_000, retryAfterMs);
             if ((maybeExecuted && !call.idempotent())
                     || limitToDeadline(timeout, deadlineNanos).toMillis() <= delayMs) {
@@ -205,6 +213,11 @@ final class Transport implements AutoCloseable {
                 .sslContext(endpoint.createSslContext())
                 .executor(Runnable::run)
                 .build();
+    }
+
+    /** The repetition of such a call gets 404 if the first attempt has succeeded. */
+    private static boolean isOperatorRemoval(HttpCall call) {
+        return call.method().equals("DELETE") && call.path().startsWith("/v1/domain/");
     }
 
     private HttpRequest createRequest(NodeConnection node, HttpCall call) {

@@ -293,4 +293,13 @@ class ClientTest {
         return new DomainEndpoint(
                 "d1", Arrays.stream(nodes).map(MockNode::getUrl).toList(), identity.caFile());
     }
+
+    @Test
+    void repeatedRemovalThatGets404HasAnUnknownOutcome() throws IOException {
+        MockNode node = startNode(createResponse(503, ""), createResponse(404, "{}"));
+        try (OperatorClient operator = new OperatorClient(createEndpoint(node), "token")) {
+            assertThatThrownBy(() -> operator.call("DELETE", "/v1/domain/sites/s", null))
+                    .isInstanceOf(OutcomeUnknownException.class);
+        }
+    }
 }
