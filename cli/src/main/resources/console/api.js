@@ -3,6 +3,9 @@ const TOKEN_STORAGE_KEY = "bwbroker.session";
 const POLLED_OPERATIONS = ["overview", "search", "label", "get", "outcome", "calendar"];
 const POLL_TIMEOUT_MS = 10_000;
 
+/** Read once: a later sign-in in another tab may be that of another customer than this page shows. */
+let sessionToken = localStorage.getItem(TOKEN_STORAGE_KEY);
+
 /** The server answered with the HTTP status `status`. */
 export class ApiError extends Error {
   /**
@@ -23,7 +26,7 @@ export class ApiError extends Error {
  * @param {string | null} secret
  * @returns {Promise<ApiResults[Operation]>}
  */
-export async function callApi(operation, parameters = {}, secret = localStorage.getItem(TOKEN_STORAGE_KEY)) {
+export async function callApi(operation, parameters = {}, secret = sessionToken) {
   const response = await fetch(`api/${operation}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
@@ -37,7 +40,10 @@ export async function callApi(operation, parameters = {}, secret = localStorage.
   });
   const body = await response.json();
   if (response.status === 401) {
-    throw new ApiError(401, `Open the latest link that "bwbroker console" printed: ${body.detail}.`);
+    throw new ApiError(
+      401,
+      `Reload this page, or open the latest link that "bwbroker console" printed: ${body.detail}.`,
+    );
   }
   if (!response.ok) {
     throw new ApiError(response.status, body.detail);
@@ -53,6 +59,7 @@ export async function signIn() {
     // A used key is harmless if this browser already has a session; otherwise the next call reports it.
     const session = await callApi("session", {}, key).catch(() => undefined);
     if (session) {
+      sessionToken = session.token;
       localStorage.setItem(TOKEN_STORAGE_KEY, session.token);
     }
   }

@@ -1,6 +1,7 @@
-import { createError, createHtml, createRow, getElement, getInput, runAction } from "./dom.js";
+import { cancelAction, createError, createHtml, createRow, getElement, getInput, runAction } from "./dom.js";
 import { FeedFields } from "./feed-fields.js";
-import { formatMoney, formatRefundTerms } from "./format.js";
+import { formatMoney, formatRefundTerms, sumMicros } from "./format.js";
+import { PurchaseError } from "./purchases.js";
 import { listRoutes, Quotation, renderMembers } from "./quotes.js";
 
 /** The dialog that books or changes one feed, or all feeds of a match. */
@@ -17,7 +18,9 @@ export class BookingForm {
   #draftTitle;
   /** @type {Quotation | undefined} The quote that is shown for the values in the form. */
   #quotation;
-  #running = false;
+  /** @type {Purchase | undefined} The purchase that the remaining rows complete. */
+  #partialPurchase;
+  #buying = false;
 
   /** @param {App} app */
   constructor(app) {
@@ -43,11 +46,12 @@ export class BookingForm {
     this.#form.addEventListener("input", () => this.#handleEdit());
     this.#form.addEventListener("submit", async (event) => {
       event.preventDefault();
-      this.#running = true;
-      await runAction(this.#form, this.#output, () =>
-        event.submitter?.id === "book" ? this.#bookFeeds() : this.#showQuote(),
-      );
-      this.#running = false;
+      const buying = event.submitter?.id === "book";
+      this.#buying = buying;
+      await runAction(this.#form, this.#output, (signal) => (buying ? this.#bookFeeds() : this.#showQuote(signal)));
+      if (buying) {
+        this.#buying = false;
+      }
     });
   }
 
@@ -56,20 +60,23 @@ export class BookingForm {
    * @param {string} [label] the label that selected `feeds`
    */
   openChange(feeds, label) {
-    if (!this.#running) {
-      this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false);
+    if (this.#buying) {
+      const title = getElement("booking-title", HTMLElement).textContent;
+      throw new Error(`The form still waits for the answer to "${title}". Try again afterwards.`);
     }
+    this.#resetForm(`Change ${label ?? feeds[0].feed_id}`, feeds, label, false);
     this.#dialog.showModal();
   }
 
   /** @param {boolean} match */
   #openDraft(match) {
     const title = match ? "Book a match" : "Book a feed";
-    if (!this.#running && this.#draftTitle !== title) {
+    if (!this.#buying && this.#draftTitle !== title) {
       this.#resetForm(title, [], undefined, match);
       // With the ID of a booking that has no answer, entering that feed again cannot buy it twice.
       const openMember = this.#app.purchases
         .listOpenPurchases()
+        .flat()
         .flatMap(({ members }) => members)
         .find(({ request }) => request);
       this.#fields.addRow(match ? "" : (openMember?.id ?? `feed-${crypto.randomUUID().slice(0, 8)}`));
@@ -84,6 +91,8 @@ export class BookingForm {
    * @param {boolean} newMatch
    */
   #resetForm(title, feeds, label, newMatch) {
+    cancelAction(this.#form);
+    this.#partialPurchase = undefined;
     this.#label = label;
     this.#draftTitle = feeds.length === 0 ? title : undefined;
     this.#fields = new FeedFields(feeds, () => this.#handleEdit());
@@ -132,8 +141,10 @@ export class BookingForm {
     );
   }
 
-  async #showQuote() {
+  /** @param {AbortSignal} signal */
+  async #showQuote(signal) {
     const quotation = await Quotation.fetchQuotes(this.#fields.readFeeds());
+    signal.throwIfAborted();
     const { members, unavailable, netMicros } = quotation;
     const { currency } = this.#app.context.directory;
     const hops = members
@@ -147,15 +158,39 @@ export class BookingForm {
     if (this.#maySucceed(quotation)) {
       const note =
         "Each is quoted alone. An unavailable one can still get the capacity that the others give up, at its current price.";
+      const runningMicros = sumMicros(members.map((member) => member.running_micros));
+      const runningNote = `This is a maximum. It includes ${formatMoney(runningMicros, currency)} for the next minute on air, which is not credited once it has passed.`;
       this.#output.append(
         createRow(createHtml("strong", {}, title), createHtml("strong", {}, formatMoney(netMicros, currency))),
+        runningMicros === "0" ? "" : createHtml("p", { class: "muted" }, runningNote),
         hops.length > 0 ? createHtml("p", { class: "muted" }, formatRefundTerms(hops, currency)) : "",
         unavailable.length > 0 ? createHtml("p", { class: "warning" }, note) : "",
       );
     }
   }
 
+  /**
+   * @param {Purchase} purchase
+   * @param {Member[]} confirmed
+   */
+  #keepRemainder(purchase, confirmed) {
+    const { sites } = this.#app.context.directory;
+    const origins = new Set(confirmed.map(({ origin }) => origin));
+    this.#partialPurchase = purchase;
+    this.#fields.removeConfirmedRows((source) => sites.some(({ id, domain }) => id === source && origins.has(domain)));
+    this.#handleEdit();
+    this.#bookControls.disabled = true;
+  }
+
+  /** The user may have closed the dialog, so a failure opens it again. */
   async #bookFeeds() {
+    await this.#buyQuotedFeeds().catch((failure) => {
+      this.#dialog.showModal();
+      throw failure;
+    });
+  }
+
+  async #buyQuotedFeeds() {
     const shownQuotation = this.#quotation;
     const quotation = shownQuotation ?? (await Quotation.fetchQuotes(this.#fields.readFeeds()));
     const { currency } = this.#app.context.directory;
@@ -171,12 +206,22 @@ export class BookingForm {
       this.#dialog.showModal();
       return;
     }
-    const members = shownQuotation?.limitMembers() ?? quotation.members.map(({ quote: _, ...member }) => member);
-    const costMicros = await this.#app.purchases.buyMembers(members).catch((failure) => {
-      this.#dialog.showModal();
-      const competing = members.length > 1 && current.unavailable.length === 0 && failure.cause?.reason === "capacity";
-      throw competing ? new Error(`${failure.message} Each was available alone, but not all together.`) : failure;
-    });
+    const members =
+      shownQuotation?.limitMembers() ??
+      quotation.members.map(({ origin, id, request, revision }) => ({ origin, id, request, revision }));
+    const costMicros = await this.#app.purchases
+      .buyMembers(members, () => this.#dialog.open, this.#partialPurchase)
+      .catch((failure) => {
+        if (failure instanceof PurchaseError && failure.partial) {
+          this.#keepRemainder(failure.partial.purchase, failure.partial.confirmed);
+        } else if (failure instanceof PurchaseError) {
+          this.#partialPurchase = undefined;
+        }
+        if (members.length > 1 && current.unavailable.length === 0 && failure.refusal?.reason === "capacity") {
+          failure.message += " Each was available alone, but not all together.";
+        }
+        throw failure;
+      });
     this.#draftTitle = undefined;
     if (this.#dialog.open) {
       const notice = `Confirmed for ${formatMoney(costMicros, currency)}.`;

@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createButton, createError, createHtml, createRow, createSvg, updateChildren } from "./dom.js";
-import { computeCapacityMbps, formatGbps, formatNumber, formatTime, formatWindow } from "./format.js";
+import { computeCapacityMbps, formatGbps, formatInterval, formatNumber, formatTime, formatWindow } from "./format.js";
 
 const HOUR_MS = 3_600_000;
 const SPANS_MS = new Map([
@@ -59,7 +59,11 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
     return createSvg(
       "g",
       { class: "step", "shape-rendering": "crispEdges" },
-      createSvg("title", {}, `${formatTime(step.time)}: ${formatGbps(step.committed_mbps)} committed`),
+      createSvg(
+        "title",
+        {},
+        `Committed peak of the step from ${formatTime(step.time)}: ${formatGbps(step.committed_mbps)}`,
+      ),
       createSvg("rect", { class: "held", x, width, y: totalY, height: committedY - totalY }),
       createSvg("rect", { class: "committed", x, width, y: committedY, height: bottom - committedY }),
     );
@@ -112,13 +116,17 @@ function drawChart({ steps, windows }, fromMs, spanMs, capacityMbps) {
 }
 
 /**
- * Returns a line for each change of the committed load.
+ * Returns a line for each run of steps with the same peak of the committed load.
  * @param {CalendarStep[]} steps
+ * @param {number} endMs the end of the last step
  */
-function renderValues(steps) {
+function renderValues(steps, endMs) {
   return steps
     .filter((step, index) => step.committed_mbps !== steps[index - 1]?.committed_mbps)
-    .map((step) => createRow(createHtml("span", {}, formatTime(step.time)), formatGbps(step.committed_mbps)));
+    .map((step, index, changes) => {
+      const interval = { start: step.time, end: changes[index + 1]?.time ?? new Date(endMs).toISOString() };
+      return createRow(createHtml("span", {}, formatInterval(interval)), `peak ${formatGbps(step.committed_mbps)}`);
+    });
 }
 
 /**
@@ -152,7 +160,7 @@ export function createCalendar(owner, linkId) {
     }).then(
       (calendar) => [
         drawChart(calendar, requestedFromMs, requestedSpanMs, requestedCapacityMbps),
-        ...renderValues(calendar.steps),
+        ...renderValues(calendar.steps, requestedFromMs + requestedSpanMs),
       ],
       (failure) => [createError(failure)],
     );

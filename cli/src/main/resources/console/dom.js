@@ -134,13 +134,41 @@ export function createError(failure) {
   return createHtml("p", { class: "error" }, failure instanceof Error ? failure.message : String(failure));
 }
 
+/** A failure that is at the top of the page if its form is gone. */
+export class ReportedError extends Error {}
+
 /**
- * Disables the buttons and fields in `form` while `action` runs, and shows its failure in `output`.
+ * Shows the result of an action whose panel is gone, at the top of the page.
+ * @param {string} text
+ */
+export function showLateResult(text) {
+  const row = createHtml("div", { class: "card late-result" }, text);
+  row.append(createButton("Dismiss", () => row.remove(), { class: "dismiss" }));
+  getElement("late-results", HTMLElement).append(row);
+}
+
+/** @type {WeakMap<HTMLFormElement, AbortController>} */
+const actionControllers = new WeakMap();
+
+/**
+ * Enables `form` again, and discards the result of its running action.
+ * @param {HTMLFormElement} form
+ */
+export function cancelAction(form) {
+  actionControllers.get(form)?.abort();
+}
+
+/**
+ * Disables the buttons and fields in `form` while `action` runs, and shows its failure in `output`. It cancels the
+ * form's earlier action, which must change nothing once its `signal` is aborted.
  * @param {HTMLFormElement} form
  * @param {Element} output
- * @param {() => Promise<void>} action
+ * @param {(signal: AbortSignal) => Promise<void>} action
  */
 export async function runAction(form, output, action) {
+  cancelAction(form);
+  const controller = new AbortController();
+  actionControllers.set(form, controller);
   const controls = [...form.querySelectorAll("button"), ...form.querySelectorAll("input")].filter(
     (control) => !control.classList.contains("close") && !control.disabled,
   );
@@ -149,12 +177,21 @@ export async function runAction(form, output, action) {
   }
   const progress = createHtml("p", { class: "muted" }, "Waiting for the carriers…");
   output.replaceChildren(progress);
-  await action().catch((failure) => output.replaceChildren(createError(failure)));
-  progress.remove();
-  for (const control of controls) {
-    control.disabled = false;
-  }
-  output.scrollIntoView({ block: "nearest" });
+  controller.signal.addEventListener("abort", () => {
+    progress.remove();
+    for (const control of controls) {
+      control.disabled = false;
+    }
+    output.scrollIntoView({ block: "nearest" });
+  });
+  await action(controller.signal).catch((failure) => {
+    if (!form.isConnected && !(failure instanceof ReportedError)) {
+      showLateResult(`${form.ariaLabel}: ${failure.message}`);
+    } else if (!controller.signal.aborted) {
+      output.replaceChildren(createError(failure));
+    }
+  });
+  controller.abort();
 }
 
 /** Ignores the second click of a double click if it submits a form, or if another element is under the pointer by then. */

@@ -1,8 +1,9 @@
 import { callApi } from "./api.js";
-import { createButton, createError, createHtml, createRow, runAction } from "./dom.js";
+import { createButton, createError, createHtml, createRow, runAction, showLateResult } from "./dom.js";
 import { formatMoney, sumMicros } from "./format.js";
 import { parseDurationS } from "./inputs.js";
-import { Quotation, renderMembers } from "./quotes.js";
+import { PurchaseError } from "./purchases.js";
+import { createRevisionOrder, Quotation, renderMembers } from "./quotes.js";
 
 /** An origin accepts a start, and so extra time, up to 15 minutes in the past. */
 const MAX_END_AGE_MS = 15 * 60_000;
@@ -26,12 +27,10 @@ export function createActions(app, reopenPanel, notice, label) {
   const minutes = createHtml("input", { id: "extra-minutes", inputmode: "numeric", value: 30 });
   const price = createHtml("div", { id: "extension-price", class: "muted" });
   const output = createHtml("output", { id: "action-result" });
+  const extensionControls = createHtml("fieldset", {}, createHtml("button", { id: "extend" }, `Extend${suffix}`));
   const extensionRow = notice
     ? createRow(createButton("Extend…", () => reopenPanel(), { id: "show-extension" }))
-    : createRow(
-        createHtml("label", { class: "muted" }, "Extra minutes ", minutes),
-        createHtml("button", { id: "extend" }, `Extend${suffix}`),
-      );
+    : createRow(createHtml("label", { class: "muted" }, "Extra minutes ", minutes), extensionControls);
   const changeRow = createRow(
     createButton("Change", () => runAction(form, output, openChange), { id: "change" }),
     createButton(`Release${suffix}`, () => runAction(form, output, releaseFeeds), { id: "release", class: "danger" }),
@@ -39,31 +38,42 @@ export function createActions(app, reopenPanel, notice, label) {
   const form = createHtml("form", { class: "feed-actions stack", hidden: "" }, changeRow, extensionRow, price, output);
   /** @type {FeedKey[]} */
   let unfinishedFeeds = [];
-  /** @type {FeedKey[]} */
+  /** @type {FeedSummary[]} */
   let extensibleFeeds = [];
+  /** @type {PurchaseError["partial"]} An extension that only some origins have confirmed. The next try completes it. */
+  let partial;
   /** @type {Promise<Quotation> | undefined} The quote for the minutes in the field. */
   let shownQuotation;
   /** The summaries, as JSON, for which `shownQuotation` was requested. */
   let quotedState = "";
+  let missingWarning = "";
 
   async function quoteExtension() {
     const revision = { extend_s: parseDurationS(minutes.value) };
-    return Quotation.fetchQuotes(extensibleFeeds.map((feed) => ({ ...feed, revision })));
+    return Quotation.fetchQuotes(
+      extensibleFeeds
+        .filter((feed) => !partial?.confirmed.some(({ origin, id }) => origin === feed.origin && id === feed.feed_id))
+        .map((feed) => createRevisionOrder(feed, revision)),
+    );
   }
 
   async function showPrice() {
     const requested = quoteExtension();
     shownQuotation = requested;
+    extensionControls.disabled = true;
     price.replaceChildren();
     const content = await requested.then(
-      ({ unavailable, netMicros }) =>
+      ({ members, unavailable, netMicros }) =>
         unavailable.length > 0
           ? renderMembers(unavailable, currency)
-          : [`Extra time: ${formatMoney(netMicros, currency)}`],
+          : [
+              `Extra time${partial ? ` for ${members.map(({ id }) => id).join(", ")}` : ""}: ${formatMoney(netMicros, currency)}`,
+            ],
       (failure) => [createError(failure)],
     );
     if (shownQuotation === requested) {
       price.replaceChildren(...content);
+      extensionControls.disabled = false;
     }
   }
 
@@ -73,8 +83,18 @@ export function createActions(app, reopenPanel, notice, label) {
       if (shown.unavailable.length > 0 || (await shown.refetchForSeveralOrigins()).unavailable.length > 0) {
         throw new Error("Nothing was bought. The current quote is shown above.");
       }
-      showResult(`Extended for ${formatMoney(await app.purchases.buyMembers(shown.limitMembers()), currency)}.`);
+      const costMicros = await app.purchases.buyMembers(
+        shown.limitMembers(),
+        () => form.isConnected,
+        partial?.purchase,
+      );
+      if (form.isConnected) {
+        reopenPanel(`Extended for ${formatMoney(costMicros, currency)}.`);
+      }
     } catch (failure) {
+      if (failure instanceof PurchaseError) {
+        partial = failure.partial;
+      }
       showPrice();
       throw failure;
     }
@@ -82,10 +102,12 @@ export function createActions(app, reopenPanel, notice, label) {
 
   async function openChange() {
     const details = await Promise.all(unfinishedFeeds.map((feed) => callApi("get", feed)));
-    app.openChange(
-      details.flatMap(({ feed }) => feed ?? []),
-      label,
-    );
+    if (form.isConnected) {
+      app.openChange(
+        details.flatMap(({ feed }) => feed ?? []).sort((first, second) => first.start.localeCompare(second.start)),
+        label,
+      );
+    }
   }
 
   async function releaseFeeds() {
@@ -94,15 +116,16 @@ export function createActions(app, reopenPanel, notice, label) {
     const subject = feeds.length === 1 ? feeds[0].feed_id : `${feeds.length} feeds`;
     if (
       confirm(
-        `Release ${subject}, with any backup and extra time? This cannot be undone. Refund now: ${formatMoney(refundMicros, currency)}`,
+        `Release ${subject}, with any backup and extra time? This cannot be undone. Refund now: ${formatMoney(refundMicros, currency)}\n${missingWarning}`.trim(),
       )
     ) {
-      const errors = await callApi("release", { feeds });
+      const releases = await callApi("release", { feeds });
+      const errors = releases.flatMap(({ error }) => error ?? []);
       app.refreshList();
       showResult(
         errors.length > 0
           ? `The release is not complete for ${errors.length} of ${feeds.length}: ${errors[0]}`
-          : `Released ${subject}.`,
+          : `Released ${subject}. Refund: ${formatMoney(sumMicros(releases.map((release) => release.credit_micros)), currency)}.`,
       );
     }
   }
@@ -112,6 +135,8 @@ export function createActions(app, reopenPanel, notice, label) {
     // The user may have opened another panel, whose buttons must not change under the pointer.
     if (form.isConnected) {
       reopenPanel(text);
+    } else {
+      showLateResult(text);
     }
   }
 
@@ -122,14 +147,19 @@ export function createActions(app, reopenPanel, notice, label) {
   });
   return {
     elements: [...(notice ? [createHtml("p", { id: "notice", role: "status" }, notice)] : []), form],
-    /** @param {FeedSummary[]} feeds */
-    update(feeds) {
+    /**
+     * @param {FeedSummary[]} feeds
+     * @param {string} warning why `feeds` may be incomplete
+     */
+    update(feeds, warning = "") {
+      missingWarning = warning;
       const unfinished = feeds.filter(({ status }) => UNFINISHED_STATUSES.includes(status));
       const justEnded = feeds.filter(
         ({ status, end }) => status === "ended" && Date.now() - Date.parse(end) < MAX_END_AGE_MS,
       );
       unfinishedFeeds = unfinished.map(getKey);
-      extensibleFeeds = [...unfinished, ...justEnded].map(getKey);
+      extensibleFeeds = [...unfinished, ...justEnded];
+      form.ariaLabel = label ?? feeds.at(0)?.feed_id ?? form.ariaLabel;
       form.hidden = app.context.read_only || extensibleFeeds.length === 0;
       changeRow.hidden = unfinished.length === 0;
       if (!form.hidden && !notice && quotedState !== JSON.stringify(feeds)) {

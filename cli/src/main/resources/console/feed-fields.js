@@ -1,6 +1,15 @@
 import { createButton, createHtml, getElement, getInput } from "./dom.js";
 import { formatInputTime, listUserLabels } from "./format.js";
-import { parseDurationS, parseLabels, parseMbps, parseMicros, parsePercent } from "./inputs.js";
+import {
+  formatLabelInput,
+  parseDurationS,
+  parseLabels,
+  parseMbps,
+  parseMicros,
+  parsePercent,
+  readLocalTime,
+} from "./inputs.js";
+import { createRevisionOrder } from "./quotes.js";
 
 /** @param {HTMLInputElement} input */
 function isEdited(input) {
@@ -61,7 +70,7 @@ export class FeedFields {
       "match-name": [""],
       start: [first ? formatInputTime(first.start) : ""],
       minutes: [String(first ? Math.ceil((Date.parse(first.end) - Date.parse(first.start)) / 60_000) : 180)],
-      labels: [this.#sharedLabels.join(", ")],
+      labels: [this.#sharedLabels.map(formatLabelInput).join(", ")],
       "max-price": feeds.map((feed) =>
         feed.max_price_micros
           ?.padStart(7, "0")
@@ -110,31 +119,58 @@ export class FeedFields {
     return this.#rows.map((row) => row.source.value.trim());
   }
 
-  /** Returns the new feeds, and a revision for each edited one. Without any edit, it revises the incomplete feeds. */
-  readFeeds() {
-    const feeds = this.#rows.map((row) => (row.feed ? this.#readRevision(row, row.feed) : this.#readNewFeed(row)));
-    const duplicate = feeds.find(
-      (feed, index) => feeds.findIndex((other) => other.feed_id === feed.feed_id) < index && !("revision" in feed),
-    );
-    if (duplicate) {
-      throw new Error(`Two feeds have the ID ${duplicate.feed_id}.`);
+  /**
+   * Removes the rows whose feeds a partial purchase has confirmed. The others keep their IDs and their changes.
+   * @param {(source: string) => boolean} isConfirmed
+   */
+  removeConfirmedRows(isConfirmed) {
+    for (const row of this.#rows) {
+      row.id.value ||= row.id.placeholder;
     }
-    const edited = feeds.filter((feed) => !("revision" in feed) || Object.keys(feed.revision).length > 0);
-    const incomplete = this.#bookedFeeds.flatMap((feed, index) =>
-      feed.health !== "ok" || feed.left_behind.length > 0 ? [feeds[index]] : [],
+    this.#rows = this.#rows.filter((row) => !isConfirmed(row.source.value.trim()));
+    getElement("feed-rows", HTMLElement).replaceChildren(...this.#rows.map((row) => row.element));
+  }
+
+  /**
+   * Returns the new feeds, and a revision for each edited one. Without any edit, it revises the incomplete feeds.
+   * @returns {FeedOrder[]}
+   */
+  readFeeds() {
+    const changes = this.#rows.flatMap((row) =>
+      row.feed ? [{ feed: row.feed, revision: this.#readRevision(row, row.feed) }] : [],
     );
-    if (edited.length + incomplete.length === 0) {
+    const newFeeds = this.#rows.filter((row) => !row.feed).map((row) => this.#readNewFeed(row));
+    const ids = [...changes.map(({ feed }) => feed), ...newFeeds].map(({ feed_id }) => feed_id);
+    const duplicateId = ids.find((id, index) => index >= changes.length && ids.indexOf(id) < index);
+    if (duplicateId) {
+      throw new Error(`Two feeds have the ID ${duplicateId}.`);
+    }
+    const edited = changes.filter(({ revision }) => Object.keys(revision).length > 0);
+    const revised =
+      edited.length + newFeeds.length > 0
+        ? edited
+        : changes.filter(({ feed }) => feed.health !== "ok" || feed.left_behind.length > 0);
+    if (revised.length + newFeeds.length === 0) {
       throw new Error("These values are already booked.");
     }
-    return edited.length > 0 ? edited : incomplete;
+    return [...revised.map(({ feed, revision }) => createRevisionOrder(feed, revision)), ...newFeeds];
+  }
+
+  /** The text of a start that was not edited may be ambiguous, but its time is known. */
+  #readStartMs() {
+    const input = getInput("start");
+    return this.#bookedFeeds.length > 0 && !isEdited(input)
+      ? Date.parse(this.#bookedFeeds[0].start)
+      : readLocalTime(input, "start")?.getTime();
   }
 
   /** @param {FeedRow} row */
   #readNewFeed(row) {
-    const startMs = Date.parse(getInput("start").value);
+    const startMs = this.#readStartMs();
     const durationS = parseDurationS(getInput("minutes").value);
     // A feed that joins a running match starts now, and ends with the match.
-    const elapsedS = this.#bookedFeeds.length > 0 ? Math.max(0, Math.floor((Date.now() - startMs) / 1000)) : 0;
+    const elapsedS =
+      this.#bookedFeeds.length > 0 && startMs ? Math.max(0, Math.floor((Date.now() - startMs) / 1000)) : 0;
     const matchName = getInput("match-name").value.trim();
     return {
       feed_id: row.id.value.trim() || row.id.placeholder,
@@ -142,7 +178,7 @@ export class FeedFields {
       destination: row.destination.value.trim(),
       mbps: parseMbps(row.gbps.value),
       backup: row.backup.checked,
-      start: elapsedS > 0 || Number.isNaN(startMs) ? undefined : new Date(startMs),
+      start: elapsedS > 0 || startMs === undefined ? undefined : new Date(startMs),
       duration_s: Math.max(0, durationS - elapsedS),
       labels: { ...this.#readLabels(), ...(matchName && { match: matchName }) },
       max_price_micros: parseMicros(getInput("max-price").value),
@@ -151,10 +187,7 @@ export class FeedFields {
   }
 
   #readLabels() {
-    // A stored value may contain the separator, so text that was not edited is not split again.
-    return parseLabels(
-      isEdited(getInput("labels")) ? getInput("labels").value.split(/,(?=[^,]*:)/) : this.#sharedLabels,
-    );
+    return parseLabels(getInput("labels").value);
   }
 
   /**
@@ -163,18 +196,12 @@ export class FeedFields {
    * @param {Feed} feed
    */
   #readRevision(row, feed) {
-    const [start, minutes, labels, maxPrice, percent] = [
-      "start",
-      "minutes",
-      "labels",
-      "max-price",
-      "reroute-percent",
-    ].map(getInput);
+    const [minutes, labels, maxPrice, percent] = ["minutes", "labels", "max-price", "reroute-percent"].map(getInput);
     const [firstStartMs, firstEndMs] = [this.#bookedFeeds[0].start, this.#bookedFeeds[0].end].map(Date.parse);
-    const shiftMs = isEdited(start) ? Date.parse(start.value) - firstStartMs : 0;
+    const shiftMs = (this.#readStartMs() ?? firstStartMs) - firstStartMs;
     const extraMs = isEdited(minutes) ? 1000 * parseDurationS(minutes.value) - (firstEndMs - firstStartMs) : 0;
     const ownLabels = Object.entries(feed.labels).filter((label) => !this.#sharedLabels.includes(label.join(":")));
-    const revision = {
+    return {
       ...(shiftMs !== 0 && { start: new Date(Date.parse(feed.start) + shiftMs) }),
       ...(extraMs !== 0 && { end: new Date(Date.parse(feed.end) + shiftMs + extraMs) }),
       ...(isEdited(row.source) && { source: row.source.value.trim() }),
@@ -185,7 +212,5 @@ export class FeedFields {
       ...(isEdited(maxPrice) && { max_price_micros: parseMicros(maxPrice.value) }),
       ...(isEdited(percent) && { reroute_percent: parsePercent(percent.value) }),
     };
-    const maxPriceMicros = isEdited(maxPrice) ? revision.max_price_micros : feed.max_price_micros;
-    return { origin: feed.origin, feed_id: feed.feed_id, revision, max_price_micros: maxPriceMicros };
   }
 }

@@ -1,6 +1,7 @@
 import { callApi } from "./api.js";
 import { createBadge, createButton, createError, createHtml, getElement, updateChildren } from "./dom.js";
 import { describeFreshness, formatInterval, formatMoney, formatNumber, listUserLabels } from "./format.js";
+import { readLocalDay } from "./inputs.js";
 
 /** @param {FeedPage} page */
 function describePage(page) {
@@ -67,10 +68,7 @@ export class FeedList {
       const page = await callApi("search", {
         text: this.#search.value,
         status: this.#status.value,
-        ...(this.#day.value && {
-          from: new Date(`${this.#day.value}T00:00`),
-          to: new Date(`${this.#day.value}T24:00`),
-        }),
+        ...readLocalDay(this.#day, "day"),
         sort_by_start: this.#order.value === "start",
         page: this.#pageIndex,
       });
@@ -78,7 +76,8 @@ export class FeedList {
         this.#pageIndex = page.page_index;
         this.#previous.disabled = page.page_index === 0;
         this.#next.disabled = (page.page_index + 1) * page.page_size >= page.match_count;
-        const staleOrigins = page.origins_by_freshness.STALE ?? [];
+        const { STALE: silent = [], UNAUTHORIZED: unauthorized = [] } = page.origins_by_freshness;
+        const staleOrigins = [...silent, ...unauthorized];
         summary.textContent = summary.title = describePage(page);
         updateChildren(
           getElement("list", HTMLElement),
@@ -90,7 +89,9 @@ export class FeedList {
         );
       }
     } catch (failure) {
-      summary.replaceChildren(createError(failure));
+      if (callNumber === this.#latestCallNumber) {
+        summary.replaceChildren(createError(failure));
+      }
     }
   }
 
@@ -125,7 +126,7 @@ export class FeedList {
     const label = selectLabel(feed.labels, this.#search.value);
     return createHtml(
       "tr",
-      stale ? { class: "stale-row", title: `${origin} does not answer` } : {},
+      stale ? { class: "stale-row", title: `The feeds of ${origin} may be out of date` } : {},
       createHtml(
         "td",
         {},

@@ -74,7 +74,10 @@ function renderReservation(app, reservation) {
 function renderFeed(app, { summary, feed }) {
   const { currency } = app.context.directory;
   const labelButtons = listUserLabels(summary.labels).map((label) => createButton(label, () => app.showLabel(label)));
-  const advice = "If another path costs more, raise the reroute allowance with Change.";
+  // The origin reroutes only around an outage.
+  const advice = feed?.reservations.some(({ state }) => state === "impaired")
+    ? "If another path costs more, raise the reroute allowance with Change."
+    : "To buy what is missing, choose Change, and then Book without an edit.";
   const warnings = [
     summary.status === "impaired" && `This feed has no working path. ${advice}`,
     summary.status === "unprotected" && `This feed has no working backup on a diverse path. ${advice}`,

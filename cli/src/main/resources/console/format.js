@@ -41,12 +41,16 @@ export function formatTime(time) {
 
 /** @param {{ start: string, end: string }} interval */
 export function formatInterval({ start, end }) {
-  return TIME_FORMAT.formatRange(new Date(start), new Date(end));
+  const [startDate, endDate] = [new Date(start), new Date(end)];
+  // Within one day, formatRange names only one time zone.
+  return startDate.getTimezoneOffset() === endDate.getTimezoneOffset()
+    ? TIME_FORMAT.formatRange(startDate, endDate)
+    : `${formatTime(start)} – ${formatTime(end)}`;
 }
 
 /**
  * Returns the local time as the value of a `datetime-local` field.
- * @param {string} time
+ * @param {string | number} time
  */
 export function formatInputTime(time) {
   const date = new Date(time);
@@ -111,10 +115,10 @@ export function formatDisruption({ type, domain, link, reason, start, end }) {
  * Replaces the micros and Mbps in a broker's text with the units that the page uses.
  * @param {string} text
  */
-function convertUnits(text) {
+export function convertUnits(text) {
   return text
     .replace(
-      /([a-z_]+)_micros=(\d+)/g,
+      /([a-z_]+)_micros=(-?\d+)/g,
       (_, name, micros) => `${name.replaceAll("_", " ")} ${formatMoney(micros, "").trim()}`,
     )
     .replace(/\b(\d+) Mbps/g, (_, mbps) => formatGbps(Number(mbps)));
@@ -141,13 +145,19 @@ export function formatDomains(domainIds) {
   return domainIds.length > 3 ? `${domainIds.length} carriers` : domainIds.join(", ");
 }
 
+/** @param {string[]} domainIds */
+export function describeTokenRejection(domainIds) {
+  return `the token in cluster.json was rejected by ${formatDomains(domainIds)}`;
+}
+
 /**
  * Returns why the feeds of some origins may be missing or out of date, or "" if all are current.
  * @param {OriginsByFreshness} origins
  */
-export function describeFreshness({ STALE: stale, LOADING: loading, LAGGING: lagging }) {
+export function describeFreshness({ STALE: stale, UNAUTHORIZED: unauthorized, LOADING: loading, LAGGING: lagging }) {
   return [
     stale && `stale: no answer from ${formatDomains(stale)}`,
+    unauthorized && `stale: ${describeTokenRejection(unauthorized)}`,
     loading && `loading ${formatDomains(loading)}`,
     lagging && "many changes: some appear within a minute",
   ]

@@ -11,7 +11,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { createActions } from "./feed-actions.js";
-import { describeFreshness, formatGbps, formatInterval, formatMoney, formatNumber } from "./format.js";
+import { describeFreshness, formatDomains, formatGbps, formatInterval, formatMoney, formatNumber } from "./format.js";
 
 const MAX_ROW_COUNT = 100;
 
@@ -48,8 +48,11 @@ export function createLabelPanel(app, label, notice) {
   /** @param {LabelSummary} summary */
   function renderSummary({ feeds, booked_count: bookedCount, net_micros: netMicros, origins_by_freshness: origins }) {
     const freshness = describeFreshness(origins);
+    const excluded = formatDomains(app.context.excluded_origins);
+    const incompleteness = [freshness, excluded && `--domain excludes ${excluded}`].filter(Boolean).join(" · ");
+    const missingWarning = incompleteness && `Feeds may be missing or out of date (${incompleteness}).`;
     const warnings = [
-      freshness && `Feeds may be missing or out of date (${freshness}).`,
+      missingWarning,
       bookedCount > MAX_ROW_COUNT && `The first ${MAX_ROW_COUNT} are below; a search for the label shows all.`,
       bookedCount > feeds.length && `To act on more than ${feeds.length} feeds, use the commands with --label.`,
     ];
@@ -57,7 +60,7 @@ export function createLabelPanel(app, label, notice) {
       createFields({
         Feeds: formatNumber(bookedCount),
         "Cost after credits": createRow(
-          formatMoney(netMicros, app.context.directory.currency),
+          `${formatMoney(netMicros, app.context.directory.currency)}${incompleteness ? "+" : ""}`,
           createButton("Statement", () => app.openStatement(label)),
         ),
       }),
@@ -67,7 +70,7 @@ export function createLabelPanel(app, label, notice) {
       rows,
       feeds.slice(0, MAX_ROW_COUNT).map((feed) => createFeedRow(app, feed)),
     );
-    actions.update(bookedCount > feeds.length ? [] : feeds);
+    actions.update(bookedCount > feeds.length ? [] : feeds, missingWarning);
     const linkIds = new Set(feeds.flatMap((feed) => feed.links));
     const domains = app.context.directory.links.flatMap(({ id, a, b }) => (linkIds.has(id) ? [a, b] : []));
     app.highlight({ domains: [...domains, ...feeds.map((feed) => feed.origin)], links: [...linkIds] });

@@ -10,6 +10,7 @@ import {
 } from "./dom.js";
 import {
   computeCapacityMbps,
+  describeTokenRejection,
   formatDomains,
   formatEndpoints,
   formatGbps,
@@ -94,9 +95,11 @@ export function createSummaryPanel(app) {
     update(overview) {
       const loads = sortByUtilization(overview.links).slice(0, BUSIEST_LINK_COUNT);
       const unknownDomains = formatDomains(overview.unknown_load_domains);
+      const rejection =
+        overview.unauthorized_domains.length > 0 ? `: ${describeTokenRejection(overview.unauthorized_domains)}` : "";
       updateChildren(rows, [
         ...(unknownDomains
-          ? [createHtml("p", { class: "warning" }, `The load is unknown for ${unknownDomains}.`)]
+          ? [createHtml("p", { class: "warning" }, `The load is unknown for ${unknownDomains}${rejection}.`)]
           : []),
         ...loads.map((load) => createLinkRow(app, load.id, load)),
       ]);
@@ -162,11 +165,14 @@ export function createLinkPanel(app, linkId) {
     ],
     update(overview) {
       const load = overview.links.find((candidate) => candidate.id === linkId);
+      const cause = overview.unauthorized_domains.includes(owner)
+        ? describeTokenRejection([owner])
+        : `no answer from ${owner}`;
       updateChildren(fields, [
         createFields({
           Between: link && formatEndpoints(link),
           Owner: owner && createButton(owner, () => app.showDomain(owner)),
-          ...(load ? createLoadFields(load) : { Load: calendar && `unknown: no answer from ${owner}` }),
+          ...(load ? createLoadFields(load) : { Load: calendar && `unknown: ${cause}` }),
         }),
       ]);
       calendar?.refresh(load?.capacity_mbps);

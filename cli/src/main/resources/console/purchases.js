@@ -1,9 +1,11 @@
 import { ApiError, callApi } from "./api.js";
-import { createBadge, createButton, createHtml, getElement, updateChildren } from "./dom.js";
-import { formatRefusal, sumMicros } from "./format.js";
+import { createBadge, createButton, createHtml, getElement, ReportedError, updateChildren } from "./dom.js";
+import { convertUnits, formatRefusal, sumMicros } from "./format.js";
 
-/** With these statuses the purchase has finally failed. After any other failure it may have bought something. */
-const REJECTION_STATUSES = [400, 403, 409, 410, 413, 422];
+/** These statuses end the first call of a group. For a repetition they say nothing about the earlier calls. */
+const REJECTION_STATUSES = [400, 403, 409, 413, 422];
+const FAILED_STATUSES = ["refused", "written off"];
+const FINAL_STATUSES = ["confirmed", ...FAILED_STATUSES];
 const STATUSES_BY_HTTP_STATUS = new Map([
   [404, "not received"],
   [410, "written off"],
@@ -15,9 +17,42 @@ function formatIds(members) {
   return `${ids.join(", ")}${members.length > ids.length ? ` and ${members.length - ids.length} more` : ""}`;
 }
 
+/** @param {PurchaseGroup[]} groups */
+function listMembers(groups) {
+  return groups.flatMap(({ members }) => members);
+}
+
+/** @param {PurchaseGroup} group */
+function isConfirmed({ result }) {
+  return result?.status === "confirmed";
+}
+
+/** A purchase has stopped at a group that is not confirmed. */
+export class PurchaseError extends ReportedError {
+  /**
+   * @param {string} message
+   * @param {Purchase} purchase
+   */
+  constructor(message, purchase) {
+    const confirmed = listMembers(purchase.filter(isConfirmed));
+    const unsent = listMembers(purchase.filter((group) => group.unsent));
+    super(
+      [
+        message,
+        ...(confirmed.length > 0 ? [`Other carriers have already confirmed ${formatIds(confirmed)}.`] : []),
+        ...(unsent.length > 0 ? [`Nothing was sent for ${formatIds(unsent)}.`] : []),
+      ].join(" "),
+    );
+    const failed = purchase.find((group) => !isConfirmed(group))?.result;
+    this.refusal = failed?.refusal;
+    /** Set if the rest has finally failed, so that another try can complete the purchase. */
+    this.partial = failed && confirmed.length > 0 ? { purchase, confirmed } : undefined;
+  }
+}
+
 /**
- * Sends purchases. Each stays in `localStorage` until the user has seen its answer, so that after a reload or in
- * another tab the same feeds are not bought or extended a second time.
+ * Sends purchases. Each is in `localStorage` from before its first call until the user has seen all of its answers, so
+ * that after a reload or in another tab the same feeds are not bought or extended a second time.
  */
 export class Purchases {
   #app;
@@ -25,7 +60,7 @@ export class Purchases {
   /** @type {Map<string, string>} */
   #statusesByGroupId = new Map();
   /** @type {Set<string>} */
-  #sendingGroupIds = new Set();
+  #sendingKeys = new Set();
   #polling = false;
 
   /** @param {App} app */
@@ -34,22 +69,30 @@ export class Purchases {
     this.#keyPrefix = `bwbroker.purchase.v2/${app.context.customer}/`;
   }
 
-  /** @returns {Purchase[]} */
+  /**
+   * The page of adc90eb stored a single group instead of an array.
+   * @returns {Purchase[]}
+   */
   listOpenPurchases() {
     return Object.keys(localStorage)
       .filter((key) => key.startsWith(this.#keyPrefix))
       .sort()
-      .flatMap((key) => JSON.parse(localStorage.getItem(key) ?? "[]"))
-      .filter((purchase) => this.#app.context.origins.includes(purchase.origin));
+      .map((key) => [JSON.parse(localStorage.getItem(key) ?? "[]")].flat())
+      .filter((purchase) => purchase.some(({ origin }) => this.#app.context.origins.includes(origin)));
   }
 
   /**
    * Sends one group for each origin of `members`, and returns the net cost. It stops at the first group that is not
-   * confirmed, and throws an Error that states what is booked.
+   * confirmed, and throws a PurchaseError that states what is booked.
    * @param {Member[]} members
+   * @param {() => boolean} isAnswerVisible whether the caller can still show the answer
+   * @param {Purchase} [partialPurchase] the purchase that `members` complete
    */
-  async buyMembers(members) {
-    const openMembers = this.listOpenPurchases().flatMap((purchase) => purchase.members);
+  async buyMembers(members, isAnswerVisible, partialPurchase) {
+    const partialKey = partialPurchase && this.#getKey(partialPurchase);
+    const openMembers = this.listOpenPurchases()
+      .filter((purchase) => this.#getKey(purchase) !== partialKey)
+      .flatMap(listMembers);
     const repeated = members.filter(({ origin, id }) =>
       openMembers.some((open) => open.origin === origin && open.id === id),
     );
@@ -58,20 +101,13 @@ export class Purchases {
         `A purchase for ${formatIds(repeated)} was already sent. Repeat or dismiss it at the top of the page first.`,
       );
     }
-    /** @type {Member[]} */
-    const confirmed = [];
-    const costs = [];
-    for (const [origin, group] of Map.groupBy(members, (member) => member.origin)) {
-      const purchase = { origin, group_id: `console-${crypto.randomUUID().slice(-12)}`, members: group };
-      costs.push(
-        await this.#sendPurchase(purchase).catch((failure) => {
-          const note = confirmed.length > 0 ? ` Other carriers have already confirmed ${formatIds(confirmed)}.` : "";
-          throw new Error(failure.message + note, { cause: failure.cause });
-        }),
-      );
-      confirmed.push(...group);
-    }
-    return sumMicros(costs);
+    const groups = [...Map.groupBy(members, (member) => member.origin)].map(([origin, originMembers]) => ({
+      origin,
+      group_id: `console-${crypto.randomUUID().slice(-12)}`,
+      members: originMembers,
+      unsent: true,
+    }));
+    return this.#sendPurchase([...(partialPurchase?.filter(isConfirmed) ?? []), ...groups], isAnswerVisible);
   }
 
   /** Shows the open purchases and reads their outcomes. It buys nothing. */
@@ -79,49 +115,117 @@ export class Purchases {
     this.#render();
     if (!this.#polling) {
       this.#polling = true;
-      const entries = this.listOpenPurchases().map(async ({ origin, group_id }) => {
-        const status = await callApi("outcome", { origin, group_id }).catch(
-          (failure) => STATUSES_BY_HTTP_STATUS.get(failure.status) ?? "unknown",
-        );
-        return /** @type {const} */ ([group_id, status]);
-      });
+      const entries = this.listOpenPurchases()
+        .flat()
+        .filter(({ unsent, result }) => !unsent && !result)
+        .map(async ({ origin, group_id }) => {
+          const status = await callApi("outcome", { origin, group_id }).catch(
+            (failure) => STATUSES_BY_HTTP_STATUS.get(failure.status) ?? "unknown",
+          );
+          return /** @type {const} */ ([group_id, status]);
+        });
       this.#statusesByGroupId = new Map(await Promise.all(entries));
       this.#polling = false;
       this.#render();
     }
   }
 
-  /** @param {Purchase} purchase */
-  async #sendPurchase(purchase) {
-    const { origin, group_id: groupId, members } = purchase;
-    localStorage.setItem(this.#keyPrefix + groupId, JSON.stringify(purchase));
-    this.#sendingGroupIds.add(groupId);
-    const group = await callApi("book", purchase).catch((/** @type {Error} */ failure) => failure);
-    this.#sendingGroupIds.delete(groupId);
-    this.#app.refreshList();
-    if (group instanceof Error && !(group instanceof ApiError && REJECTION_STATUSES.includes(group.status))) {
-      throw new Error(
-        `The outcome for ${formatIds(members)} is unknown, and will appear at the top of the page. ${group.message}`,
+  /**
+   * @param {Purchase} purchase
+   * @param {() => boolean} isAnswerVisible
+   */
+  async #sendPurchase(purchase, isAnswerVisible) {
+    const key = this.#getKey(purchase);
+    this.#sendingKeys.add(key);
+    try {
+      for (const group of purchase) {
+        group.result ??= await this.#sendGroup(purchase, group);
+        localStorage.setItem(key, JSON.stringify(purchase));
+        if (!isConfirmed(group)) {
+          break;
+        }
+      }
+      const failed = purchase.find((group) => !isConfirmed(group));
+      // A partial purchase stays, so that another form cannot apply it again to the feeds that it has changed.
+      if (isAnswerVisible() && !(failed && purchase.some(isConfirmed))) {
+        localStorage.removeItem(key);
+      }
+      if (failed) {
+        throw new PurchaseError(failed.result?.message ?? "", purchase);
+      }
+      return sumMicros(purchase.map(({ result }) => result?.cost_micros));
+    } finally {
+      this.#sendingKeys.delete(key);
+      this.#app.refreshList();
+      this.#render();
+    }
+  }
+
+  /**
+   * Returns the final result of `group`, and throws a PurchaseError while that is unknown.
+   * @param {Purchase} purchase
+   * @param {PurchaseGroup} group
+   * @returns {Promise<GroupResult>}
+   */
+  async #sendGroup(purchase, group) {
+    const { origin, group_id, members, unsent: firstCall } = group;
+    group.unsent = false;
+    localStorage.setItem(this.#getKey(purchase), JSON.stringify(purchase));
+    this.#render();
+    const answer = await callApi("book", {
+      origin,
+      group_id,
+      members,
+      quote_first: firstCall && group !== purchase[0],
+    }).catch((/** @type {Error} */ failure) => failure);
+    const prefix = `Nothing was bought or changed at ${origin}`;
+    if (
+      answer instanceof ApiError &&
+      (answer.status === 410 || (firstCall && REJECTION_STATUSES.includes(answer.status)))
+    ) {
+      return {
+        status: STATUSES_BY_HTTP_STATUS.get(answer.status) ?? "refused",
+        message: `${prefix}: ${convertUnits(answer.message)}.`,
+      };
+    }
+    if (answer instanceof Error) {
+      throw new PurchaseError(
+        `The outcome for ${formatIds(members)} is unknown, and will appear at the top of the page. ${answer.message}`,
+        purchase,
       );
     }
-    this.#removePurchase(purchase);
-    if (group instanceof Error) {
-      throw new Error(`Nothing was bought or changed at ${origin}: ${group.message}.`);
-    }
-    if (group.refusal) {
-      const refusedId = group.refused_feed_id ?? group.refused_request_id ?? formatIds(members);
-      throw new Error(
-        `Nothing was bought or changed at ${origin}. ${refusedId} was refused: ${formatRefusal(group.refusal)}.`,
-        { cause: group.refusal },
-      );
-    }
-    return group.cost_micros;
+    const { refusal, cost_micros } = answer;
+    const refusedId = answer.refused_feed_id ?? answer.refused_request_id ?? formatIds(members);
+    return refusal
+      ? { status: "refused", refusal, message: `${prefix}. ${refusedId} was refused: ${formatRefusal(refusal)}.` }
+      : { status: "confirmed", cost_micros };
   }
 
   /** @param {Purchase} purchase */
-  #removePurchase(purchase) {
-    localStorage.removeItem(this.#keyPrefix + purchase.group_id);
-    this.#render();
+  #getKey([first]) {
+    return this.#keyPrefix + first.group_id;
+  }
+
+  /**
+   * @param {PurchaseGroup} group
+   * @param {boolean} sending
+   */
+  #getStatus({ result, unsent, group_id: groupId }, sending) {
+    if (result || unsent) {
+      return result?.status ?? "not sent";
+    }
+    return sending ? "pending" : (this.#statusesByGroupId.get(groupId) ?? "unknown");
+  }
+
+  /** @param {string} key names a purchase, which is read again because another tab may have advanced it */
+  async #repeatPurchase(key) {
+    const purchase = this.listOpenPurchases().find((open) => this.#getKey(open) === key);
+    if (purchase && !this.#sendingKeys.has(key)) {
+      await this.#sendPurchase(purchase, () => true).then(
+        () => this.#app.showFeed(purchase[0].origin, purchase[0].members[0].id, "Confirmed."),
+        (failure) => alert(failure.message),
+      );
+    }
   }
 
   #render() {
@@ -133,27 +237,33 @@ export class Purchases {
 
   /** @param {Purchase} purchase */
   #createRow(purchase) {
-    const sending = this.#sendingGroupIds.has(purchase.group_id);
-    const status = sending ? "pending" : (this.#statusesByGroupId.get(purchase.group_id) ?? "unknown");
-    const final = ["confirmed", "refused", "written off"].includes(status);
-    const [{ id, revision }] = purchase.members;
-    const kind = revision ? (revision.extend_s ? "Extra time for" : "Change of") : "Booking of";
-    const repeatPurchase = () =>
-      this.#sendPurchase(purchase).then(
-        () => this.#app.showFeed(purchase.origin, id, "Confirmed."),
-        (failure) => alert(failure.message),
-      );
+    const key = this.#getKey(purchase);
+    const sending = this.#sendingKeys.has(key);
+    const statuses = purchase.map((group) => this.#getStatus(group, sending));
+    const final =
+      statuses.some((status) => FAILED_STATUSES.includes(status)) ||
+      statuses.every((status) => FINAL_STATUSES.includes(status));
     const dismissPurchase = () => {
       if (final || confirm("This may still be bought. Dismiss it?")) {
-        this.#removePurchase(purchase);
+        localStorage.removeItem(key);
+        this.#render();
       }
     };
     return createHtml(
       "div",
-      { class: "card open-purchase" },
-      createBadge(status),
-      createButton(`${kind} ${formatIds(purchase.members)}`, () => this.#app.showFeed(purchase.origin, id)),
-      sending || final ? "" : createButton("Repeat", repeatPurchase, { title: "Buys nothing twice" }),
+      { class: "card open-purchase", "data-key": key },
+      ...purchase.flatMap(({ origin, members, result }, index) => {
+        const [{ id, revision }] = members;
+        const kind = revision ? (revision.extend_s ? "Extra time for" : "Change of") : "Booking of";
+        return [
+          createBadge(statuses[index]),
+          createButton(`${kind} ${formatIds(members)}`, () => this.#app.showFeed(origin, id)),
+          result?.message ? createHtml("span", { class: "error" }, result.message) : "",
+        ];
+      }),
+      sending || final || this.#app.context.read_only
+        ? ""
+        : createButton("Repeat", () => this.#repeatPurchase(key), { title: "Buys nothing twice" }),
       sending ? "" : createButton("Dismiss", dismissPurchase, { class: "dismiss" }),
     );
   }

@@ -5,9 +5,18 @@ import { formatAlternatives, formatMoney, formatRefusal, sumMicros } from "./for
 /** For this long, "now" means the start that was quoted. With hourly rates, each second has another price. */
 const QUOTED_START_VALIDITY_MS = 30_000;
 
-/** @param {Quote} quote */
-function computeNetMicros(quote) {
-  return quote.available ? sumMicros([quote.total_micros, `-${quote.replaced_credit_micros ?? 0}`]) : undefined;
+/**
+ * Returns the order of `revision`, which the origin rejects if the feed is no longer as the page has shown it.
+ * @param {Feed | FeedSummary} feed
+ * @param {object} revision
+ * @returns {FeedOrder}
+ */
+export function createRevisionOrder({ origin, feed_id, changed_by, start, end }, revision) {
+  return {
+    origin,
+    feed_id,
+    revision: { ...revision, expected_changed_by: changed_by, expected_start: start, expected_end: end },
+  };
 }
 
 /**
@@ -36,7 +45,7 @@ export function renderMembers(members, currency) {
           ` ${member.id} `,
           createHtml("span", { class: "muted" }, refusal ? formatRefusal(refusal) : [...routes].join("; ")),
         ),
-        createHtml("span", { class: "number" }, formatMoney(computeNetMicros(member.quote), currency)),
+        createHtml("span", { class: "number" }, formatMoney(member.max_cost_micros, currency)),
       ),
       ...(alternatives ? [createHtml("p", { class: "warning" }, formatAlternatives(alternatives))] : []),
     ];
@@ -58,7 +67,7 @@ export class Quotation {
     this.members = members;
     this.unavailable = members.filter(({ quote }) => !quote.available);
     /** The charges less the credits of the available members. */
-    this.netMicros = sumMicros(members.map(({ quote }) => computeNetMicros(quote)));
+    this.netMicros = sumMicros(members.map((member) => member.max_cost_micros));
   }
 
   /** @param {FeedOrder[]} feeds new feeds, or booked ones with a `revision` */
@@ -72,51 +81,16 @@ export class Quotation {
   }
 
   /**
-   * Returns the members, each available one limited to its quoted price. An origin spreads load over routes of
-   * different prices, and routes around only `max_price_micros`. That limit and a `path` stay with the feed, so the
-   * free revision `follow_up` restores the user's own values after the purchase.
+   * Returns the members, each available one limited to its quoted cost.
    * @returns {Member[]}
    */
   limitMembers() {
     const recent = Date.now() - this.#timeMs < QUOTED_START_VALIDITY_MS;
-    return this.members.map(({ origin, id, request, revision, quote }) => {
-      if (!quote.available) {
-        return { origin, id, request, revision };
-      }
-      if (request) {
-        // On another path, a primary could take the carriers of its quoted backup.
-        const route = request.protectable && { path: quote.path, protectable: undefined };
-        const followUp = { max_price_micros: request.max_price_micros ?? null, ...(route && { path: null }) };
-        return {
-          origin,
-          id,
-          request: {
-            start: recent ? quote.start : undefined,
-            ...request,
-            ...route,
-            max_price_micros: quote.total_micros,
-          },
-          follow_up: request.diverse_from ? undefined : followUp,
-        };
-      }
-      const limited = { ...revision, max_total_micros: quote.total_micros };
-      if (!(revision?.backup || revision?.destination) || quote.reservations.length === 0) {
-        return { origin, id, revision: limited };
-      }
-      const feed = this.#feeds.find((row) => row.origin === origin && row.feed_id === id);
-      const [maxMicros] = quote.reservations
-        .map((part) => BigInt(part.total_micros ?? 0))
-        .sort((first, second) => Number(second - first));
-      return {
-        origin,
-        id,
-        revision: {
-          ...limited,
-          max_price_micros: String(maxMicros),
-          ...(revision.destination && { path: quote.path }),
-        },
-        follow_up: { max_price_micros: feed?.max_price_micros ?? null, ...(revision.destination && { path: null }) },
-      };
-    });
+    return this.members.map(({ origin, id, request, revision, quote, max_cost_micros }) => ({
+      origin,
+      id,
+      request: request && { start: recent && quote.available ? quote.start : undefined, ...request, max_cost_micros },
+      revision: revision && { ...revision, max_cost_micros },
+    }));
   }
 }

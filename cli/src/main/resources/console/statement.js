@@ -1,6 +1,7 @@
 import { callApi } from "./api.js";
 import { createHtml, createWarnings, getElement, getInput, runAction } from "./dom.js";
 import { formatMoney } from "./format.js";
+import { formatLabelInput, parseLabel, readLocalDay } from "./inputs.js";
 
 /**
  * @param {StatementTable} statement
@@ -8,21 +9,25 @@ import { formatMoney } from "./format.js";
  * @param {string} currency
  */
 function renderStatement(
-  { lines, unsettled_count: unsettledCount, omitted_origins: omittedOrigins },
+  { lines, unsettled_count: unsettledCount, omitted_origins: omittedOrigins, excluded_origins: excludedOrigins },
   grouping,
   currency,
 ) {
   const createLine = (/** @type {"th" | "td"} */ tag, /** @type {string[]} */ cells) =>
     createHtml("tr", {}, ...cells.map((cell, index) => createHtml(tag, index > 0 ? { class: "number" } : {}, cell)));
+  const mark = omittedOrigins.length + excludedOrigins.length > 0 ? "+" : "";
   const rows = lines.map((line) =>
     createLine("td", [
       line.group || `(no ${grouping})`,
-      ...[line.charge_micros, line.credit_micros, line.net_micros].map((micros) => formatMoney(micros, currency)),
+      ...[line.charge_micros, line.credit_micros, line.net_micros].map(
+        (micros) => formatMoney(micros, currency) + mark,
+      ),
     ]),
   );
   const warnings = [
     unsettledCount > 0 && `${unsettledCount} reservations are pending or releasing, so the statement may still change.`,
     omittedOrigins.length > 0 && `Any feeds from ${omittedOrigins.join(", ")} are missing: there was no answer.`,
+    excludedOrigins.length > 0 && `Any feeds from ${excludedOrigins.join(", ")} are missing: --domain excludes them.`,
   ];
   return [
     createHtml(
@@ -46,21 +51,23 @@ export function enableStatement(app) {
   const openButton = getElement("open-statement", HTMLButtonElement);
   let csvUrl = "";
 
-  async function showStatement() {
-    const [grouping, label, firstDay, lastDay] = ["grouping", "label", "first-day", "last-day"].map((name) =>
-      getInput(`statement-${name}`).value.trim(),
-    );
-    if (firstDay && lastDay && lastDay < firstDay) {
-      throw new Error(`The last day, ${lastDay}, is before the first, ${firstDay}.`);
+  /** @param {AbortSignal} signal */
+  async function showStatement(signal) {
+    const [grouping, label] = ["grouping", "label"].map((name) => getInput(`statement-${name}`).value.trim());
+    const [firstDay, lastDay] = [getInput("statement-first-day"), getInput("statement-last-day")];
+    const [from, to] = [readLocalDay(firstDay, "first day")?.from, readLocalDay(lastDay, "last day")?.to];
+    if (from && to && to <= from) {
+      throw new Error(`The last day, ${lastDay.value}, is before the first, ${firstDay.value}.`);
     }
     const statement = await callApi("statement", {
       grouping,
-      label: label || undefined,
-      from: firstDay ? new Date(`${firstDay}T00:00`) : undefined,
-      to: lastDay ? new Date(`${lastDay}T24:00`) : undefined,
+      label: label ? parseLabel(label).join(":") : undefined,
+      from,
+      to,
       by_service_date: getInput("statement-by-service-date").checked,
       zone: Intl.DateTimeFormat().resolvedOptions().timeZone,
     });
+    signal.throwIfAborted();
     URL.revokeObjectURL(csvUrl);
     csvUrl = URL.createObjectURL(new Blob([statement.csv], { type: "text/csv" }));
     output.replaceChildren(
@@ -71,7 +78,7 @@ export function enableStatement(app) {
 
   /** @param {string} [label] */
   function openDialog(label) {
-    getInput("statement-label").value = label ?? "";
+    getInput("statement-label").value = formatLabelInput(label ?? "");
     getInput("statement-grouping").value = label ? "carrier" : "match";
     dialog.showModal();
     runAction(form, output, showStatement);

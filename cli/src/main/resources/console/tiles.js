@@ -104,12 +104,17 @@ export function createTiles(context) {
     const servingCount = domains.filter((members) =>
       members.some((node) => node.role === "leader" && node.ready),
     ).length;
+    const suspended = formatDomains(
+      Object.entries(overview.nodes_by_domain).flatMap(([domainId, members]) =>
+        members.some((node) => node.role === "suspended") ? [domainId] : [],
+      ),
+    );
     const tiles = [
       createTile(
         "health",
         "Brokers serving",
         unknownCount === nodes.length ? "–" : `${servingCount} of ${domains.length}`,
-        `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}`,
+        `${nodes.filter((node) => node.ready).length} of ${nodes.length} nodes ready${unknownCount > 0 ? `, ${unknownCount} unknown` : ""}${suspended && `; suspended: ${suspended}`}`,
       ),
     ];
     if (context.operator_domains.length > 0) {

@@ -19,6 +19,7 @@ interface Directory {
 interface Context {
   customer?: string;
   origins: string[];
+  excluded_origins: string[];
   operator_domains: string[];
   read_only: boolean;
   directory: Directory;
@@ -47,6 +48,7 @@ interface Overview {
   links: LinkLoad[];
   unknown_load_domains: string[];
   unknown_rate_domains: string[];
+  unauthorized_domains: string[];
   setups_per_second: number;
   refusals_per_second: number;
   decisions_per_second: number;
@@ -123,6 +125,7 @@ interface FeedKey {
   feed_id: string;
 }
 interface Feed extends FeedKey, Service {
+  changed_by: string;
   backup: boolean;
   max_price_micros?: Micros;
   reroute_percent?: number;
@@ -132,6 +135,7 @@ interface Feed extends FeedKey, Service {
   reservations: Reservation[];
 }
 interface FeedSummary extends FeedKey, Service {
+  changed_by?: string;
   status: string;
   net_micros?: Micros;
   labels: Record<string, string>;
@@ -147,7 +151,7 @@ interface Announcement {
   feed_count: number;
   first: FeedSummary;
 }
-type OriginsByFreshness = Partial<Record<"LAGGING" | "LOADING" | "STALE", string[]>>;
+type OriginsByFreshness = Partial<Record<"LAGGING" | "LOADING" | "STALE" | "UNAUTHORIZED", string[]>>;
 interface FeedPage {
   feeds: FeedSummary[];
   page_index: number;
@@ -162,32 +166,47 @@ interface LabelSummary {
   net_micros: Micros;
   origins_by_freshness: OriginsByFreshness;
 }
-/** The values of a new feed, or a booked feed's `revision`. `max_price_micros` is the limit that the feed is to have. */
+/** The values of a new feed, or a booked feed's `revision`. */
 interface FeedOrder {
   origin?: string;
   feed_id: string;
-  max_price_micros?: Micros | null;
+  revision?: object;
 }
 /** A request for a new feed or backup, or a revision of a feed. The page passes their other fields back unread. */
 interface Member {
   origin: string;
   id: string;
-  request?: { protectable?: boolean; diverse_from?: string; max_price_micros?: Micros };
-  revision?: { extend_s?: number; backup?: boolean; destination?: string };
-  follow_up?: object;
+  request?: { start?: string; max_cost_micros?: Micros };
+  revision?: { extend_s?: number; max_cost_micros?: Micros };
 }
 interface QuotedMember extends Member {
   quote: Quote;
+  /** Absent if the member is unavailable. It includes `running_micros`. */
+  max_cost_micros?: Micros;
+  running_micros: Micros;
 }
-interface Purchase {
+interface GroupResult {
+  status: string;
+  message?: string;
+  refusal?: Refusal;
+  cost_micros?: Micros;
+}
+/** What a purchase buys at one origin. */
+interface PurchaseGroup {
   origin: string;
   group_id: string;
   members: Member[];
+  unsent?: boolean;
+  /** Present once the page has received a final answer. */
+  result?: GroupResult;
 }
+/** In the order in which the groups are sent. */
+type Purchase = PurchaseGroup[];
 interface StatementTable {
   lines: { group: string; charge_micros: Micros; credit_micros: Micros; net_micros: Micros }[];
   unsettled_count: number;
   omitted_origins: string[];
+  excluded_origins: string[];
   csv: string;
 }
 interface ApiResults {
@@ -202,8 +221,8 @@ interface ApiResults {
   book: { refusal?: Refusal; refused_feed_id?: string; refused_request_id?: string; cost_micros: Micros };
   outcome: string;
   refund: { credit_micros: Micros }[];
-  /** The errors of the releases that are not complete. */
-  release: string[];
+  /** A release that is not complete has an `error`. */
+  release: { credit_micros: Micros; error?: string }[];
   statement: StatementTable;
 }
 

@@ -1,5 +1,7 @@
 package io.bwbroker.cli.console;
 
+import io.bwbroker.client.BrokerException;
+import io.bwbroker.client.RejectedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Runs broker calls concurrently. */
 final class BrokerCalls {
@@ -19,6 +22,12 @@ final class BrokerCalls {
     private static final int MAX_CONCURRENT_CALLS = 16;
 
     private BrokerCalls() {}
+
+    /** Returns whether the broker has rejected the token, and not the call. */
+    static boolean isUnauthorized(@Nullable BrokerException failure) {
+        return failure instanceof RejectedException rejection
+                && (rejection.getStatusCode() == 401 || rejection.getStatusCode() == 403);
+    }
 
     /** Returns the result of {@code call} for each of {@code inputs}, in order. Throws if one fails. */
     static <T, R> List<R> callEach(Collection<T> inputs, Function<T, R> call) {

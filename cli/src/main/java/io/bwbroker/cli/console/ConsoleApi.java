@@ -4,11 +4,11 @@ import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Directory;
 import io.bwbroker.client.FederationClient;
+import io.bwbroker.client.Feed;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,9 +23,14 @@ final class ConsoleApi {
     private record Context(
             @Nullable String customer,
             Set<String> origins,
+            Set<String> excludedOrigins,
             Set<String> operatorDomains,
             boolean readOnly,
             Directory directory) {}
+
+    /** {@code error} is null if the release is complete. */
+    private record ReleaseResult(
+            long creditMicros, @Nullable String error) {}
 
     private final Viewer viewer;
     private final Context context;
@@ -40,6 +45,7 @@ final class ConsoleApi {
         this.context = new Context(
                 viewer.customer(),
                 origins.keySet(),
+                viewer.excludedOrigins(),
                 viewer.operators().keySet(),
                 viewer.readOnly(),
                 viewer.fetchDirectory());
@@ -74,7 +80,7 @@ final class ConsoleApi {
                         parseKeys(parameters),
                         key -> viewer.requireOrigin(key.origin()).getFeedRefund(key.feedId()));
             case "release" -> releaseFeeds(parseKeys(parameters));
-            case "statement" -> StatementTable.fetchStatement(viewer.requireCustomer(), index, parameters);
+            case "statement" -> StatementTable.fetchStatement(viewer, index, parameters);
             default -> throw new HttpException(404, "there is no call " + operation);
         };
     }
@@ -109,21 +115,22 @@ final class ConsoleApi {
                 .orElseThrow(() -> new HttpException(404, "there is no feed " + key.feedId()));
     }
 
-    /** Returns an error message for each release that is not complete. One failure does not stop the others. */
-    private List<String> releaseFeeds(List<FeedKey> keys) {
+    /** One failure does not stop the others. */
+    private List<ReleaseResult> releaseFeeds(List<FeedKey> keys) {
         keys.forEach(key -> viewer.requireWritableOrigin(key.origin()));
-        return BrokerCalls.callEach(keys, this::releaseFeed).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        return BrokerCalls.callEach(keys, this::releaseFeed);
     }
 
-    private Optional<String> releaseFeed(FeedKey key) {
+    private ReleaseResult releaseFeed(FeedKey key) {
+        BrokerClient client = viewer.requireOrigin(key.origin());
         try {
-            viewer.requireOrigin(key.origin()).releaseFeed(key.feedId());
+            long bookedMicros =
+                    client.getFeed(key.feedId()).map(Feed::netMicros).orElse(0L);
+            long creditMicros = bookedMicros - client.releaseFeed(key.feedId()).netMicros();
             fetchDetails(key);
-            return Optional.empty();
+            return new ReleaseResult(creditMicros, null);
         } catch (BrokerException failure) {
-            return Optional.of(key.feedId() + ": " + failure.getMessage());
+            return new ReleaseResult(0, key.feedId() + ": " + failure.getMessage());
         }
     }
 

@@ -113,7 +113,8 @@ public final class ConsoleServer implements AutoCloseable {
         return switch (failure) {
             case HttpException local -> local.statusCode;
             case WrittenOffException _ -> 410;
-            case RejectedException _ -> 422;
+            // The client repeats calls, so an earlier one may have passed with the token.
+            case RejectedException rejection when !BrokerCalls.isUnauthorized(rejection) -> 422;
             case OutcomeUnknownException _ -> 504;
             default -> 502;
         };

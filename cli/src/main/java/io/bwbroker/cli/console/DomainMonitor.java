@@ -15,8 +15,14 @@ final class DomainMonitor {
     /** An average over a longer time, such as after the page was hidden, is not a current rate. */
     private static final Duration MAX_RATE_INTERVAL = Duration.ofSeconds(15);
 
-    /** {@code role} is a node's own, or {@code down}, or {@code unknown} before the first poll ends. */
-    record NodeHealth(URI url, String role, boolean ready) {}
+    /** {@code role} is a node's own, {@code suspended} for the leader of a domain that admits nothing, {@code down}, or {@code unknown} before the first poll ends. */
+    record NodeHealth(URI url, String role, boolean ready) {
+        private boolean isLeader() {
+            return role.equals("leader") || role.equals("suspended");
+        }
+    }
+
+    private record Metrics(boolean suspended, Optional<SetupHistogram> setupRates) {}
 
     private final OperatorClient client;
     private final boolean operator;
@@ -39,10 +45,14 @@ final class DomainMonitor {
         return nodes.stream().map(NodeMonitor::pollHealth).toList();
     }
 
-    /** Returns whether every node has been polled, and none is a leader that serves. */
+    /** Returns whether every node has been polled, and none is a ready leader. */
     boolean isDown() {
         return pollHealth().stream()
-                .noneMatch(node -> node.role().equals("unknown") || (node.role().equals("leader") && node.ready()));
+                .noneMatch(node -> node.role().equals("unknown") || (node.isLeader() && node.ready()));
+    }
+
+    boolean isUnauthorized() {
+        return links.isUnauthorized();
     }
 
     boolean isOperated() {
@@ -56,16 +66,15 @@ final class DomainMonitor {
     /** Only a leader counts setups, so followers are not scraped. Returns nothing while the rates are unknown. */
     Optional<SetupHistogram> pollSetupRates() {
         return nodes.stream()
-                .filter(node -> node.pollHealth().role().equals("leader"))
-                .flatMap(node -> node.setupRates.poll().flatMap(rates -> rates).stream())
+                .filter(node -> node.pollHealth().isLeader())
+                .flatMap(node -> node.metrics.poll().flatMap(Metrics::setupRates).stream())
                 .reduce(SetupHistogram::add);
     }
 
     private final class NodeMonitor {
         private final URI url;
         private final PolledValue<NodeStatus> status;
-        private final PolledValue<Optional<SetupHistogram>> setupRates =
-                new PolledValue<>(this::scrapeRates, POLL_TIMEOUT, 0);
+        private final PolledValue<Metrics> metrics = new PolledValue<>(this::scrapeMetrics, POLL_TIMEOUT, 0);
         private @Nullable SetupHistogram lastCounts;
         private long lastScrapeNanos;
 
@@ -76,19 +85,26 @@ final class DomainMonitor {
 
         NodeHealth pollHealth() {
             return status.poll()
-                    .map(current -> new NodeHealth(url, current.role(), current.ready()))
+                    .map(current ->
+                            new NodeHealth(url, isSuspended(current) ? "suspended" : current.role(), current.ready()))
                     .orElseGet(() -> new NodeHealth(url, status.hasFailed() ? "down" : "unknown", false));
         }
 
-        private Optional<SetupHistogram> scrapeRates() {
-            SetupHistogram counts = SetupHistogram.parse(client.getMetrics(url));
+        private boolean isSuspended(NodeStatus current) {
+            return current.role().equals("leader")
+                    && metrics.poll().filter(Metrics::suspended).isPresent();
+        }
+
+        private Metrics scrapeMetrics() {
+            String text = client.getMetrics(url);
+            SetupHistogram counts = SetupHistogram.parse(text);
             long elapsedNanos = System.nanoTime() - lastScrapeNanos;
             Optional<SetupHistogram> rates = lastCounts == null || elapsedNanos > MAX_RATE_INTERVAL.toNanos()
                     ? Optional.empty()
                     : Optional.of(counts.computeRates(lastCounts, elapsedNanos / 1e9));
             lastCounts = counts;
             lastScrapeNanos += elapsedNanos;
-            return rates;
+            return new Metrics(text.contains("\nbwbroker_domain_suspended 1"), rates);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -110,14 +111,18 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
                 .toList();
     }
 
-    private List<FeedSummary> listConfirmedFeeds(String label) {
+    static Predicate<Map<String, String>> createLabelFilter(String label) {
         String[] nameAndValue = label.split(":", 2);
         if (nameAndValue.length < 2) {
             throw new HttpException(400, "label must be NAME:VALUE, as in match:m03");
         }
+        return labels -> nameAndValue[1].equals(labels.get(nameAndValue[0]));
+    }
+
+    private List<FeedSummary> listConfirmedFeeds(String label) {
+        Predicate<Map<String, String>> filter = createLabelFilter(label);
         return streamFeeds()
-                .filter(feed -> feed.netMicros() != null
-                        && nameAndValue[1].equals(feed.labels().get(nameAndValue[0])))
+                .filter(feed -> feed.netMicros() != null && filter.test(feed.labels()))
                 .toList();
     }
 

@@ -12,13 +12,14 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of the page's list: a feed, or a request for one that is pending or refused.
+ * A row of the page's list: a feed, or a request for one that is pending, refused or written off.
  *
  * @param status the feed's health unless that is ok, or else its state or {@code terminated}; or the request's outcome
  */
 record FeedSummary(
         String origin,
         String feedId,
+        @Nullable String changedBy,
         String status,
         String source,
         String destination,
@@ -31,11 +32,32 @@ record FeedSummary(
         @JsonIgnore Instant createdAt,
         @JsonIgnore String searchText) {
 
+    private static final String WRITTEN_OFF = "written off";
+
+    FeedSummary asWrittenOff() {
+        return new FeedSummary(
+                origin,
+                feedId,
+                null,
+                WRITTEN_OFF,
+                source,
+                destination,
+                mbps,
+                start,
+                end,
+                null,
+                labels,
+                List.of(),
+                createdAt,
+                searchText);
+    }
+
     static FeedSummary fromFeed(Feed feed, boolean terminated) {
         String state = feed.isReleased() && terminated ? "terminated" : feed.state();
         return new FeedSummary(
                 feed.origin().intern(),
                 feed.feedId(),
+                feed.changedBy(),
                 (feed.health().equals("ok") ? state : feed.health()).intern(),
                 feed.source().intern(),
                 feed.destination().intern(),
@@ -59,7 +81,8 @@ record FeedSummary(
         return new FeedSummary(
                 request.getOrigin(),
                 request.requestId(),
-                request.outcome().name().toLowerCase(Locale.ROOT),
+                null,
+                request.writtenOff() ? WRITTEN_OFF : request.outcome().name().toLowerCase(Locale.ROOT),
                 request.source(),
                 request.destination(),
                 request.mbps(),

@@ -66,6 +66,10 @@ final class LinkMonitor {
                         .toList());
     }
 
+    boolean isUnauthorized() {
+        return listings.isUnauthorized();
+    }
+
     /** Returns nothing while the loads are unknown. */
     Optional<List<LinkState>> pollLinks() {
         return listings.poll().map(current -> {

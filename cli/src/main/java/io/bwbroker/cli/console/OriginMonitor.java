@@ -30,7 +30,8 @@ final class OriginMonitor {
         CURRENT,
         LAGGING,
         LOADING,
-        STALE
+        STALE,
+        UNAUTHORIZED
     }
 
     /** {@code reservation} is the unconfirmed request if {@code feed} is null, or else the one that ended last, if any. */
@@ -47,6 +48,8 @@ final class OriginMonitor {
     private final Map<String, Entry> entriesByFeedId = new ConcurrentHashMap<>();
     /** The last release or termination in each feed. A feed's document omits its released reservations. */
     private final Map<String, Event> releasesByFeedId = new ConcurrentHashMap<>();
+    /** The terminations since which their feed has lacked a working leg. A later release of the remainder does not hide them. */
+    private final Map<String, Event> terminationsByFeedId = new ConcurrentHashMap<>();
 
     private final PolledValue<Boolean> listing = new PolledValue<>(this::listFeeds, RELOAD_TIMEOUT, RELOAD_IDLE_FACTOR);
     private final PolledValue<Freshness> eventPoll = new PolledValue<>(this::applyEvents, RELOAD_TIMEOUT, 0);
@@ -70,6 +73,9 @@ final class OriginMonitor {
     Freshness pollFreshness() {
         Optional<Freshness> freshness = eventPoll.poll();
         boolean listed = pastEventsRead && listing.poll().isPresent();
+        if (eventPoll.isUnauthorized()) {
+            return Freshness.UNAUTHORIZED;
+        }
         if (eventPoll.hasFailed() || listing.hasFailed() || domainDown.getAsBoolean()) {
             return Freshness.STALE;
         }
@@ -83,11 +89,7 @@ final class OriginMonitor {
     /** Reads {@code feedId} from the origin, and updates its summary. */
     Optional<Details> fetchDetails(String feedId) {
         long readNanos = System.nanoTime();
-        Optional<Details> details = client.getFeed(feedId)
-                .map(this::createDetails)
-                .or(() -> findRequest(feedId)
-                        .filter(OriginMonitor::isFeedRequest)
-                        .map(request -> new Details(FeedSummary.fromRequest(request), null, request)));
+        Optional<Details> details = readDetails(feedId);
         details.ifPresentOrElse(
                 found -> storeSummary(found.summary(), readNanos), () -> entriesByFeedId.remove(feedId));
         return details;
@@ -97,8 +99,26 @@ final class OriginMonitor {
         BrokerCalls.callEach(feedIds.distinct().toList(), this::fetchDetails);
     }
 
+    private Optional<Details> readDetails(String feedId) {
+        try {
+            return client.getFeed(feedId)
+                    .map(this::createDetails)
+                    .or(() -> client.get(feedId)
+                            .filter(OriginMonitor::isFeedRequest)
+                            .map(request -> new Details(FeedSummary.fromRequest(request), null, request)));
+        } catch (WrittenOffException _) {
+            // Only a listing has the fields of such a request.
+            return Optional.ofNullable(entriesByFeedId.get(feedId))
+                    .map(entry -> new Details(entry.summary().asWrittenOff(), null, null));
+        }
+    }
+
+    private @Nullable Event findRelease(Feed feed) {
+        return terminationsByFeedId.getOrDefault(feed.feedId(), releasesByFeedId.get(feed.feedId()));
+    }
+
     private Details createDetails(Feed feed) {
-        Event release = releasesByFeedId.get(feed.feedId());
+        Event release = findRelease(feed);
         return new Details(
                 FeedSummary.fromFeed(feed, isTerminated(feed)),
                 feed,
@@ -116,7 +136,7 @@ final class OriginMonitor {
     }
 
     private boolean isTerminated(Feed feed) {
-        Event release = releasesByFeedId.get(feed.feedId());
+        Event release = findRelease(feed);
         return release != null && release.type().equals("terminated");
     }
 
@@ -133,6 +153,8 @@ final class OriginMonitor {
                 .forEach(request -> storeSummary(FeedSummary.fromRequest(request), startNanos));
         client.listFeeds(ReservationFilter.ALL)
                 .forEach(feed -> storeSummary(FeedSummary.fromFeed(feed, isTerminated(feed)), startNanos));
+        // A restore of the origin can lose feeds and refusals.
+        entriesByFeedId.values().removeIf(entry -> entry.readNanos() - startNanos < 0);
         listingNanos = startNanos;
         return true;
     }
@@ -151,6 +173,11 @@ final class OriginMonitor {
     private void recordEvent(Event event) {
         if (event.type().equals("released") || event.type().equals("terminated")) {
             releasesByFeedId.put(event.feedId(), event);
+        }
+        switch (event.type()) {
+            case "terminated" -> terminationsByFeedId.put(event.feedId(), event);
+            case "restored", "unprotected", "protected" -> terminationsByFeedId.remove(event.feedId());
+            default -> {}
         }
         if (pastEventsRead) {
             (event.cause() == null ? changeNanosByFeedId : disruptionNanosByFeedId)

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unknownLoadDomains the operated domains that {@code links} lacks
  * @param unknownRateDomains the operated domains that the rate and the latency lack
+ * @param unauthorizedDomains the operated domains that reject the operator token
  */
 record Overview(
         Map<String, List<NodeHealth>> nodesByDomain,
         List<LinkState> links,
         List<String> unknownLoadDomains,
         List<String> unknownRateDomains,
+        List<String> unauthorizedDomains,
         double setupsPerSecond,
         double refusalsPerSecond,
         double decisionsPerSecond,
@@ -50,6 +52,10 @@ record Overview(
                 links,
                 unknownLoadDomains,
                 unknownRateDomains,
+                monitors.stream()
+                        .filter(DomainMonitor::isUnauthorized)
+                        .map(DomainMonitor::getDomainId)
+                        .toList(),
                 rates.getTotal(),
                 rates.refusals(),
                 rates.decisions(),

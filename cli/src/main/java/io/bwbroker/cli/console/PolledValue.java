@@ -21,6 +21,7 @@ final class PolledValue<T> {
     private final Duration timeout;
     private final int idleFactor;
     private @Nullable T value;
+    private @Nullable BrokerException lastFailure;
     private boolean attempted;
     private boolean running;
     private long startNanos;
@@ -56,22 +57,28 @@ final class PolledValue<T> {
         return isTimedOut() || (attempted && value == null);
     }
 
+    synchronized boolean isUnauthorized() {
+        return BrokerCalls.isUnauthorized(lastFailure);
+    }
+
     private boolean isTimedOut() {
         return running && System.nanoTime() - startNanos > timeout.toNanos();
     }
 
     private void runCall() {
         T result = null;
+        BrokerException failure = null;
         try {
             result = call.get();
-        } catch (BrokerException _) {
-            // The page shows the node or the domain as failed.
+        } catch (BrokerException caught) {
+            failure = caught;
         } finally {
-            storeResult(result);
+            storeResult(result, failure);
         }
     }
 
-    private synchronized void storeResult(@Nullable T result) {
+    private synchronized void storeResult(@Nullable T result, @Nullable BrokerException failure) {
+        lastFailure = failure;
         long nowNanos = System.nanoTime();
         value = isTimedOut() ? null : result;
         attempted = true;

@@ -1,31 +1,50 @@
 package io.bwbroker.cli.console;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.BrokerClient;
+import io.bwbroker.client.BrokerException;
 import io.bwbroker.client.Feed;
 import io.bwbroker.client.FeedRevision;
 import io.bwbroker.client.Group;
+import io.bwbroker.client.Json;
 import io.bwbroker.client.Quote;
-import io.bwbroker.client.RejectedException;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationRequest;
 import io.bwbroker.client.WrittenOffException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that quote and buy. Every purchase is a group of requests for new feeds and revisions of booked ones. */
 record Purchases(Viewer viewer, FeedIndex index) {
-    /** Has {@code request} and its request ID in {@code id}, or {@code revision} and the ID of its feed. */
+    /** The credit of a running feed falls with each second, so its quote allows for this much time until the purchase. */
+    private static final Duration QUOTE_VALIDITY = Duration.ofMinutes(1);
+
+    /**
+     * Has {@code request} and its request ID in {@code id}, or {@code revision} and the ID of its feed.
+     *
+     * @param runningMicros by how much the credit can fall within {@link #QUOTE_VALIDITY}
+     */
     record Member(
             String origin,
             String id,
             @Nullable ReservationRequest request,
             @Nullable FeedRevision revision,
-            Quote quote) {}
+            Quote quote,
+            long runningMicros) {
+        @JsonProperty
+        @Nullable
+        Long getMaxCostMicros() {
+            return quote.available() ? quote.getNetMicros() + runningMicros : null;
+        }
+    }
 
     /** Returns the members for the rows in {@code feeds}, each quoted alone. A new feed's backup follows its primary. */
     List<Member> quoteFeeds(Parameters parameters) {
@@ -37,37 +56,49 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 .toList();
     }
 
-    /** Confirms all {@code members} or none, and then applies their {@code follow_up} revisions. A repetition with the same {@code group_id} buys nothing twice. */
+    /** Confirms all {@code members} or none. A repetition with the same {@code group_id} buys nothing twice. */
     Group bookGroup(Parameters parameters) {
         String origin = parameters.getText("origin");
         BrokerClient client = viewer.requireWritableOrigin(origin);
         Map<String, ReservationRequest> requestsById = new LinkedHashMap<>();
         Map<String, FeedRevision> revisionsByFeedId = new LinkedHashMap<>();
-        Map<String, FeedRevision> followUpsByFeedId = new LinkedHashMap<>();
         for (Parameters member : parameters.getObjects("members")) {
-            if (member.hasField("follow_up")) {
-                followUpsByFeedId.put(member.getText("id"), member.getValue("follow_up", FeedRevision.class));
-            }
             if (member.hasField("revision")) {
                 revisionsByFeedId.put(member.getText("id"), member.getValue("revision", FeedRevision.class));
             } else {
                 requestsById.put(member.getText("id"), member.getValue("request", ReservationRequest.class));
             }
         }
-        String groupId = parameters.getText("group_id");
-        Group group = client.reserveGroup(groupId, requestsById, revisionsByFeedId);
-        if (group.outcome() == Reservation.Outcome.CONFIRMED && !followUpsByFeedId.isEmpty()) {
-            try {
-                client.reserveGroup(groupId + ":limits", Map.of(), followUpsByFeedId);
-            } catch (RejectedException failure) {
-                // The page would report a rejection as "nothing was bought".
-                throw new HttpException(
-                        502, "It is booked, with the quoted price as its limit: " + failure.getMessage());
-            }
+        if (parameters.getFlag("quote_first")) {
+            requestsById.forEach((requestId, request) -> requireAvailable(client, requestId, request));
         }
-        index.getMonitor(origin)
-                .refreshSummaries(Stream.concat(requestsById.keySet().stream(), revisionsByFeedId.keySet().stream()));
+        Group group = client.reserveGroup(parameters.getText("group_id"), requestsById, revisionsByFeedId);
+        try {
+            index.getMonitor(origin)
+                    .refreshSummaries(
+                            Stream.concat(requestsById.keySet().stream(), revisionsByFeedId.keySet().stream()));
+        } catch (BrokerException _) {
+            // The answer is final. The list marks the origin as stale until it has read the feeds.
+        }
         return group;
+    }
+
+    /** A refusal would use up the ID of a new feed, while the other origins' feeds of its match are booked under theirs. */
+    private static void requireAvailable(BrokerClient client, String requestId, ReservationRequest request) {
+        if (request.diverseFrom() != null) {
+            return;
+        }
+        ObjectNode body = Json.MAPPER.valueToTree(request);
+        if (request.maxCostMicros() != null) {
+            body.set("max_price_micros", body.remove("max_cost_micros"));
+        }
+        var refusal = client.quote(Json.MAPPER.convertValue(body, ReservationRequest.class))
+                .refusal();
+        if (refusal != null) {
+            throw new HttpException(
+                    409,
+                    requestId + " is no longer available as quoted: " + refusal.reason() + ": " + refusal.detail());
+        }
     }
 
     Reservation.Outcome fetchOutcome(Parameters parameters) {
@@ -89,7 +120,28 @@ record Purchases(Viewer viewer, FeedIndex index) {
             quote = quoteAlternatives(client, key.feedId(), row.getValue("revision", ReservationRequest.class))
                     .orElse(quote);
         }
-        return new Member(key.origin(), key.feedId(), null, revision, quote);
+        return new Member(
+                key.origin(), key.feedId(), null, revision, quote, computeRunningMicros(client, key.feedId(), quote));
+    }
+
+    private static long getCreditMicros(Quote quote) {
+        return Objects.requireNonNullElse(quote.replacedCreditMicros(), 0L);
+    }
+
+    private static long computeRunningMicros(BrokerClient client, String feedId, Quote quote) {
+        if (!quote.available() || getCreditMicros(quote) == 0) {
+            return 0;
+        }
+        Instant now = Instant.now();
+        double runningMicros = client.getFeed(feedId).stream()
+                .flatMap(feed -> feed.reservations().stream())
+                .filter(part -> part.start().isBefore(now.plus(QUOTE_VALIDITY))
+                        && part.end().isAfter(now))
+                .mapToDouble(part -> (double) Objects.requireNonNull(part.totalMicros())
+                        * QUOTE_VALIDITY.toSeconds()
+                        / Duration.between(part.start(), part.end()).toSeconds())
+                .sum();
+        return Math.min(getCreditMicros(quote), (long) Math.ceil(runningMicros));
     }
 
     /** An origin finds alternatives only for one reservation, so this returns nothing for a feed that has several. */
@@ -128,13 +180,13 @@ record Purchases(Viewer viewer, FeedIndex index) {
                 .diverseFromPath(primary.quote().available() ? primary.quote().path() : null);
         Member backup = quoteRequest(origin, primary.id() + ":backup", request.build());
         request.diverseFromPath(null).diverseFrom(primary.id());
-        return List.of(primary, new Member(origin, backup.id(), request.build(), null, backup.quote()));
+        return List.of(primary, new Member(origin, backup.id(), request.build(), null, backup.quote(), 0));
     }
 
     private Member quoteRequest(String origin, String requestId, ReservationRequest request) {
         BrokerClient client = viewer.requireOrigin(origin);
         return new Member(
-                origin, findUnusedId(client, requestId), request, null, client.quote(request.withAlternatives()));
+                origin, findUnusedId(client, requestId), request, null, client.quote(request.withAlternatives()), 0);
     }
 
     /** Returns {@code baseId}, with a suffix such as ":r1" if it was refused, released or written off. Throws if it is booked. */

@@ -1,18 +1,25 @@
 package io.bwbroker.cli.console;
 
+import com.google.common.collect.Sets;
 import io.bwbroker.cli.booking.statement.Statement;
+import io.bwbroker.cli.support.text.CsvOutput;
 import io.bwbroker.cli.support.text.PeriodOptions.Period;
-import io.bwbroker.client.BrokerClient;
 import io.bwbroker.client.FederationClient;
-import io.bwbroker.client.ReservationFilter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** A statement for the page. That of a label omits the origins that do not answer and have no known feed with it. */
-record StatementTable(List<Statement.Line> lines, int unsettledCount, List<String> omittedOrigins, String csv) {
-    static StatementTable fetchStatement(FederationClient federation, FeedIndex index, Parameters parameters) {
+record StatementTable(
+        List<Statement.Line> lines,
+        int unsettledCount,
+        List<String> omittedOrigins,
+        Set<String> excludedOrigins,
+        String csv) {
+    static StatementTable fetchStatement(Viewer viewer, FeedIndex index, Parameters parameters) {
+        FederationClient federation = viewer.requireCustomer();
         Statement statement = new Statement(new Statement.Options(
                 new Period(
                         parameters.hasField("from") ? parameters.getTime("from") : null,
@@ -23,17 +30,22 @@ record StatementTable(List<Statement.Line> lines, int unsettledCount, List<Strin
                 false));
         String label = parameters.hasField("label") ? parameters.getText("label") : null;
         List<String> omittedOrigins = label == null ? List.of() : index.listUnrelatedStaleOrigins(label);
-        List<BrokerClient> omittedClients =
-                omittedOrigins.stream().map(federation::getClient).toList();
-        ReservationFilter filter = new ReservationFilter(null, null, null, null, null, null, label);
-        statement.addFromOrigins(
-                federation, origin -> omittedClients.contains(origin) ? Stream.empty() : origin.list(filter));
+        statement.addFromOrigins(federation, omittedOrigins, label == null ? null : FeedIndex.createLabelFilter(label));
         StringBuilder csv = new StringBuilder();
         try {
             statement.write(csv, federation.getDirectory().currency());
+            for (String origin : Sets.union(new TreeSet<>(omittedOrigins), viewer.excludedOrigins())) {
+                CsvOutput.writeRow(
+                        csv, "INCOMPLETE: any feeds from " + origin + " are missing", "", "", "", "", "", "", "");
+            }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
-        return new StatementTable(statement.listLines(), statement.getUnsettledCount(), omittedOrigins, csv.toString());
+        return new StatementTable(
+                statement.listLines(),
+                statement.getUnsettledCount(),
+                omittedOrigins,
+                viewer.excludedOrigins(),
+                csv.toString());
     }
 }

@@ -15,7 +15,9 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  * The credentials that one console uses. The console has no other access, so it cannot show more than they allow.
  *
  * @param customer null, as is {@code federation}, without a customer token
+ * @param excludedOrigins the domains with a customer token that {@code --domain} leaves out
  * @param statusClients clients without a token, for the public node status of every configured domain
  */
 record Viewer(
         @Nullable String customer,
         @Nullable FederationClient federation,
+        SortedSet<String> excludedOrigins,
         SortedMap<String, OperatorClient> operators,
         SortedMap<String, OperatorClient> statusClients,
         boolean readOnly)
@@ -57,16 +61,19 @@ record Viewer(
         if (options.view != ConsoleOptions.View.OPERATOR
                 && !connection.listCustomers().isEmpty()) {
             origins.putAll(connection.openFederation().getClientsByOrigin());
-            origins.keySet().removeIf(origin -> !options.includesDomain(origin));
         }
+        SortedSet<String> excludedOrigins = new TreeSet<>(origins.keySet());
+        excludedOrigins.removeIf(options::includesDomain);
+        origins.keySet().removeAll(excludedOrigins);
         if (origins.isEmpty() && operators.isEmpty()) {
             throw new CommandException("cluster.json has no token that matches --view and --domain");
         }
         return origins.isEmpty()
-                ? new Viewer(null, null, operators, statusClients, true)
+                ? new Viewer(null, null, excludedOrigins, operators, statusClients, true)
                 : new Viewer(
                         connection.getCustomer(),
                         new FederationClient(origins),
+                        excludedOrigins,
                         operators,
                         statusClients,
                         options.readOnly);

@@ -49,6 +49,7 @@ class FeedIndexTest {
         return new FeedSummary(
                 "d1",
                 "r" + index,
+                null,
                 status,
                 source,
                 "studio",

@@ -66,6 +66,7 @@ public record FeedHandler(Coordinator coordinator, CustomerHandler customers, Gr
     public void quoteRevision(String customer, String feedId, FeedRevision revision, PendingCall<FeedStatus> call) {
         FeedRevision normalized = RequestSyntax.normalizeRevision(revision);
         loadFeed(customer, feedId, Reply.Kind.NOT_FOUND, call, feed -> {
+            Revisions.checkPreconditions(feed.feed(), normalized);
             FeedPlanner.Plan plan = coordinator
                     .getResolver()
                     .resolveRevision(feed, normalized, Revisions.reviseIntent(feed.getIntent(), normalized));

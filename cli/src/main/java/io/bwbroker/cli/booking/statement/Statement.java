@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +66,6 @@ public final class Statement {
 
     public Statement(Options options) {
         this.options = options;
-    }
-
-    public void addFromOrigins(
-            FederationClient federation, Function<BrokerClient, Stream<Reservation>> listReservations) {
-        federation.callAllOrigins(origin -> {
-            listReservations
-                    .apply(origin)
-                    .forEach(part -> addReservation(part, new Service(part.start(), part.labels())));
-            return this;
-        });
     }
 
     /** Adds the reservations whose labels, with those of their feed, match {@code labelFilter}. A null filter matches all. */

@@ -5,9 +5,7 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.client.Feed;
-import io.bwbroker.client.OperatorClient;
 import io.bwbroker.client.Reservation;
 import io.bwbroker.client.ReservationFilter;
 import io.bwbroker.client.ReservationRequest;
@@ -106,7 +104,7 @@ abstract class BookingScenarios extends ConsoleFixture {
     }
 
     @Test
-    void findsTheQuotedRouteToANewDestinationAndKeepsTheFeedsLimit() throws Exception {
+    void paysAtMostTheQuoteForANewDestinationAndKeepsTheFeedsLimit() throws Exception {
         reserveFeed(
                 "redirected",
                 createRequest("stadium", "newsroom", 1000).start(tomorrow).maxPriceMicros(50_000_000L));
@@ -116,13 +114,16 @@ abstract class BookingScenarios extends ConsoleFixture {
             browser.typeText("[name=destination]", destination);
             browser.click("#quote");
             browser.awaitText("#booking-result", "Difference");
-            boolean throughB = browser.getText("#booking-result").contains("a → b");
+            long maxNetMicros = getFeed("a", "redirected").netMicros()
+                    + Math.round(1e6
+                            * Double.parseDouble(
+                                    browser.getText("#booking-result .number").replace(" EUR", "")));
             browser.click("#book");
             browser.awaitCount("#booking[open]", 0);
 
             Feed feed = getFeed("a", "redirected");
             assertThat(feed.destination()).isEqualTo(destination);
-            assertThat(feed.reservations().getFirst().path()).startsWith(throughB ? "ab" : "ac");
+            assertThat(feed.netMicros()).isLessThanOrEqualTo(maxNetMicros);
             assertThat(feed.maxPriceMicros()).isEqualTo(50_000_000);
             assertThat(feed.path()).isEmpty();
         }
@@ -164,6 +165,8 @@ abstract class BookingScenarios extends ConsoleFixture {
         browser.click("#book");
         browser.awaitText("#booking-result", "Nothing was bought.*capacity.*would fit: 18 Gbps");
         federation.getClient("s").extend("cup-extra", "cup", Duration.ofHours(1));
+        browser.click("#close-booking");
+        openChange();
         browser.typeText("[name=gbps]", "8");
         browser.typeText("#labels", "match:cup");
         browser.click("#quote");
@@ -256,13 +259,5 @@ abstract class BookingScenarios extends ConsoleFixture {
         browser.click("#book");
         browser.awaitText("#booking-result", expectedMessage + ".*\"" + invalidText + "\"");
         browser.typeText(selector, validText);
-    }
-
-    private static void setSetupFee(String domainId, long feeMicros) {
-        try (OperatorClient operator = cluster.createConnection().openOperator(domainId)) {
-            ObjectNode terms = (ObjectNode) operator.call("GET", "/v1/domain/terms", null);
-            terms.withObjectProperty("pricing").put("setup_fee_micros", feeMicros);
-            operator.call("PUT", "/v1/domain/terms", terms);
-        }
     }
 }

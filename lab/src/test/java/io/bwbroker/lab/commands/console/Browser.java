@@ -18,6 +18,7 @@ import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -147,6 +148,59 @@ final class Browser implements AutoCloseable {
                 window.fetch = async (target, options) =>
                   target === url ? Response.json({detail}, {status}) : realFetch(target, options);
                 """, url, statusCode, detail);
+    }
+
+    /** Delays the page's calls of {@code url} whose body contains {@code bodyText}, until {@link #resumeCalls}. */
+    void suspendCalls(String url, String bodyText) {
+        driver.executeScript("""
+                const [url, bodyText] = arguments;
+                const realFetch = fetch;
+                const resumed = new Promise((resolve) => { window.resumeCalls = resolve; });
+                window.fetch = async (target, options) => {
+                  if (target !== url || !options.body.includes(bodyText)) return realFetch(target, options);
+                  document.body.dataset.call = 'suspended';
+                  await resumed;
+                  const response = await realFetch(target, options);
+                  const body = await response.json();
+                  setTimeout(() => { document.body.dataset.call = 'answered'; });
+                  return Object.assign(response, {json: async () => body});
+                };
+                """, url, bodyText);
+    }
+
+    void awaitSuspendedCall() throws InterruptedException {
+        awaitCount("[data-call=suspended]", 1);
+    }
+
+    /** Returns once the page has handled the answer to a suspended call. */
+    void resumeCalls() throws InterruptedException {
+        driver.executeScript("resumeCalls()");
+        awaitCount("[data-call=answered]", 1);
+    }
+
+    /** The empty {@code zoneId} restores the machine's time zone. */
+    void setTimeZone(String zoneId) {
+        driver.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", zoneId));
+    }
+
+    /** Signs in with {@code url} in another tab, closes that, and returns to this one. */
+    void signInInOtherTab(String url) throws InterruptedException {
+        String handle = driver.getWindowHandle();
+        driver.switchTo().newWindow(WindowType.TAB).get(url);
+        awaitText("#viewer", "customer");
+        driver.close();
+        driver.switchTo().window(handle);
+    }
+
+    /** Shows the text of the next download that the page offers in the element {@code #blob}. */
+    void captureNextBlob() {
+        driver.executeScript("""
+                URL.createObjectURL = (blob) => {
+                  blob.text().then((textContent) =>
+                    document.body.append(Object.assign(document.createElement('pre'), {id: 'blob', textContent})));
+                  return '';
+                };
+                """);
     }
 
     void reloadPage() {

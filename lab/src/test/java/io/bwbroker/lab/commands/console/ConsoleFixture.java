@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bwbroker.cli.console.ConsoleOptions;
 import io.bwbroker.cli.console.ConsoleOptions.View;
 import io.bwbroker.cli.console.ConsoleServer;
@@ -104,6 +105,10 @@ abstract class ConsoleFixture {
         ConsoleOptions options = new ConsoleOptions();
         options.view = view;
         options.domainIds = List.of(domainIds);
+        return startConsole(options);
+    }
+
+    ConsoleServer startConsole(ConsoleOptions options) {
         ConsoleServer server = new ConsoleServer(cluster.createConnection(), options, _ -> {});
         cleanupActions.add(server);
         return server;
@@ -192,5 +197,27 @@ abstract class ConsoleFixture {
     static void openChange() throws InterruptedException {
         browser.click("#change");
         browser.awaitText("#booking-title", "^Change");
+    }
+
+    static void setSetupFee(String domainId, long feeMicros) {
+        try (OperatorClient operator = cluster.createConnection().openOperator(domainId)) {
+            ObjectNode terms = (ObjectNode) operator.call("GET", "/v1/domain/terms", null);
+            terms.withObjectProperty("pricing").put("setup_fee_micros", feeMicros);
+            operator.call("PUT", "/v1/domain/terms", terms);
+        }
+    }
+
+    void fillMatch(String name, String source, String destination) throws InterruptedException {
+        browser.click("#open-match");
+        browser.typeText("#match-name", name);
+        setStart(tomorrow);
+        browser.typeText("[name=source]", source);
+        browser.typeText("[name=destination]", destination);
+    }
+
+    /** Raises the setup fee of {@code domainId} from 1 to 2 EUR until the end of the test. */
+    void raiseSetupFee(String domainId) {
+        setSetupFee(domainId, 2_000_000);
+        cleanupActions.add(() -> setSetupFee(domainId, 1_000_000));
     }
 }

@@ -23,6 +23,15 @@ class ConsoleIT {
     class Booking extends BookingScenarios {}
 
     @Nested
+    class Input extends InputScenarios {}
+
+    @Nested
+    class InterruptedPurchase extends InterruptedPurchaseScenarios {}
+
+    @Nested
+    class StaleView extends StaleViewScenarios {}
+
+    @Nested
     class Match extends MatchScenarios {}
 
     @Nested

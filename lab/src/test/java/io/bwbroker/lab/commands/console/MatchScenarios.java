@@ -183,14 +183,6 @@ abstract class MatchScenarios extends ConsoleFixture {
         assertThat(browser.measureOverflowPixels(390)).isZero();
     }
 
-    private void fillMatch(String name, String source, String destination) throws InterruptedException {
-        browser.click("#open-match");
-        browser.typeText("#match-name", name);
-        setStart(tomorrow);
-        browser.typeText("[name=source]", source);
-        browser.typeText("[name=destination]", destination);
-    }
-
     private static void reserveMatch(String name, Instant start) {
         reserveFeed(name, createRequest("arena", "studio", 1000).start(start).labels(Map.of("match", name)));
     }
