@@ -6,4 +6,4 @@
 
 **Fix.** It keeps those of the reservations that still need a reroute.
 
-**Test.** `FeedRoutingTest.refusedSeparationIsStoredOnce` fails without the fix.
+**Test.** `FeedRoutingTest.refusedSeparationIsStoredOnce` fails without the fix. Each random run also ends with `checkRefusalsAreNotRepeated`.

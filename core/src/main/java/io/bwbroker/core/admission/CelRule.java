@@ -8,6 +8,7 @@ import dev.cel.common.CelOptions;
 import dev.cel.common.CelVarDecl;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
 import dev.cel.common.types.SimpleType;
@@ -78,7 +79,7 @@ final class CelRule {
                 .getRoot()
                 .allNodes()
                 .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.IDENT)
-                .map(node -> node.expr().ident().name().replaceFirst("^\\.", ""))
+                .map(CelRule::getDeterminingVariable)
                 .filter(VARIABLE_TYPES::containsKey)
                 .collect(Collectors.toUnmodifiableSet());
     }
@@ -110,7 +111,7 @@ final class CelRule {
         return variables.contains("domains") || variables.contains("links");
     }
 
-    /** Returns the names of the request variables that the expression references. Its result depends on no other. */
+    /** Returns the names of the request variables that determine the result of the expression. */
     Set<String> getVariables() {
         return variables;
     }
@@ -137,5 +138,15 @@ final class CelRule {
         } catch (CelEvaluationException e) {
             return "could not be evaluated: " + e.getErrorCode();
         }
+    }
+
+    /** The number of links follows from the domains, so {@code size(links)} is the same on all parallel links. */
+    private static String getDeterminingVariable(CelNavigableExpr identifier) {
+        String name = identifier.expr().ident().name().replaceFirst("^\\.", "");
+        boolean counted = identifier
+                .parent()
+                .filter(parent -> parent.expr().callOrDefault().function().equals("size"))
+                .isPresent();
+        return counted && name.equals("links") ? "domains" : name;
     }
 }

@@ -16,6 +16,8 @@ import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.OpenReservations;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.FeedChange;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -287,7 +289,12 @@ public final class CustomerHandler {
                         present.getCustomer(), present.getRequestId(), call, () -> startRelease(key, call))) {
             return;
         }
-        if (Reservations.isBooked(present)) {
+        if (!Reservations.isUnreleased(present) && isLostBackup(present)) {
+            if (awaitOtherChange(present.getCustomer(), present.getFeedId(), call, () -> startRelease(key, call))) {
+                return;
+            }
+            removeBackup(present);
+        } else if (Reservations.isBooked(present)) {
             Operation replacement = findOperation(state.findUndecidedReplacement(present));
             Transaction.Member change = findOperation(state.findUndecidedChange(
                     StoreKeys.createFeedKey(present.getCustomer(), Reservations.getFeedId(present))));
@@ -312,6 +319,32 @@ public final class CustomerHandler {
                 Reservations.createKey(present),
                 call,
                 () -> awaitRelease(key, call, () -> call.completeAfterBarrier(new Reply.Success<>(getExisting(key)))));
+    }
+
+    /** Returns whether the feed still asks for the leg of the backup {@code released}, of which a termination has left nothing. */
+    private boolean isLostBackup(Reservation released) {
+        long nowS = coordinator.getFeeds().getNowS();
+        if (Reservations.isPrimary(released)
+                || !Reservations.wasConfirmed(released)
+                || released.getEndS() <= nowS
+                || (released.getReplacedBy().isEmpty() && !Reservations.isTerminated(released))) {
+            return false;
+        }
+        FeedState feed = coordinator.getFeeds().getFeed(released);
+        return !feed.feed().getReleased()
+                && feed.getIntent().containsBackups(released.getLegId())
+                && feed.listBooked(released.getLegId()).stream().allMatch(part -> part.getEndS() <= nowS);
+    }
+
+    private void removeBackup(Reservation released) {
+        coordinator.applyChanges(Group.newBuilder()
+                .setCustomer(released.getCustomer())
+                .addChanges(FeedChange.newBuilder()
+                        .setFeedId(released.getFeedId())
+                        .setRequestId(released.getRequestId())
+                        .setIntent(coordinator.getFeeds().getFeed(released).getIntent().toBuilder()
+                                .removeBackups(released.getLegId())))
+                .build());
     }
 
     /** Returns the undecided reservation that must stay when the one with {@code key} is released, or null if nothing stays. */

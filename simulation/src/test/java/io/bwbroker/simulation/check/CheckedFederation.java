@@ -3,6 +3,7 @@ package io.bwbroker.simulation.check;
 import static com.google.common.base.Verify.verify;
 
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.simulation.federation.Conditions;
 import io.bwbroker.simulation.federation.Federation;
@@ -23,6 +24,9 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
     public static final long HOLD_RELEASE_TIMEOUT_MS = 10_000;
 
     private static final long REROUTE_TIMEOUT_MS = 1_000;
+
+    /** Two passes of the reroutes. */
+    private static final long REROUTE_OBSERVATION_MS = 4_500;
 
     private static final long REPLICATION_TIMEOUT_MS = 1_000;
 
@@ -105,6 +109,37 @@ public record CheckedFederation(Federation federation, FederationModel model, Ch
             domain.feeds.checkEvents(
                     (Scheduler.EPOCH_MS + federation.getScheduler().getTimeMs()) / 1000);
         }
+        checkRefusalsAreNotRepeated();
+    }
+
+    /** Requires that the next passes store no further refusal of a reroute that already has a lasting one. */
+    private void checkRefusalsAreNotRepeated() {
+        List<Reservation> earlier = listRefusedReroutes();
+        if (earlier.isEmpty()) {
+            return;
+        }
+        federation.getScheduler().runForMs(REROUTE_OBSERVATION_MS);
+        for (Reservation later : listRefusedReroutes()) {
+            verify(
+                    earlier.contains(later)
+                            || earlier.stream()
+                                    .noneMatch(first -> first.getRequest()
+                                                    .getReplaces()
+                                                    .equals(later.getRequest().getReplaces())
+                                            && first.getSource().equals(later.getSource())),
+                    "nothing has changed, but another refusal was stored: %s",
+                    later);
+        }
+    }
+
+    private List<Reservation> listRefusedReroutes() {
+        return model.getDomains().stream()
+                .flatMap(domain -> domain.getReservations().values().stream())
+                .filter(row -> row.getRequest().getReroute()
+                        && row.hasRefusal()
+                        && !Set.of(Refusal.Reason.TIMEOUT, Refusal.Reason.UNREACHABLE)
+                                .contains(row.getRefusal().getReason()))
+                .toList();
     }
 
     /** Also compares the memory of the nodes, which a faulty rollback or restore would leave different. */

@@ -151,6 +151,38 @@ class FeedRoutingTest {
     }
 
     @Test
+    void primaryTakesThePathOfItsBackup() {
+        FeedScenario feeds = new FeedScenario(2, true);
+        feeds.reserve("feed", createRequest().setPath(createPath("a", "az")));
+        feeds.revise(FeedRevision.newBuilder().setBackup(true));
+
+        feeds.revise(FeedRevision.newBuilder().setPath(createPath("b", "bz")));
+
+        assertThat(feeds.getFeed().listBooked())
+                .extracting(part -> part.getPath(0))
+                .containsExactly("b", "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"size(links) < 2", "links.size() < 2"})
+    void ruleOnTheNumberOfLinksRefusesAllParallelLinksAtOnce(String expression) {
+        FederationSpec spec = createSpec("m");
+        for (int index = 0; index < 70; index++) {
+            spec.addLink("in" + index, "m", "d0", 10_000).addLink("out" + index, "m", "z", 10_000);
+        }
+        spec.editTerms("z")
+                .getAdmissionBuilder()
+                .addRulesBuilder()
+                .setName("neighbours-only")
+                .setExpression(expression);
+        Scenario scenario = startScenario(spec);
+
+        assertThat(scenario.reserve("feed", createRequest()).getValue().getRefusal())
+                .returns(Refusal.Reason.POLICY, Refusal::getReason)
+                .returns("neighbours-only", Refusal::getRule);
+    }
+
+    @Test
     void priceLimitOfAnExtensionDoesNotApplyToLaterExtraTime() {
         FeedScenario feeds = new FeedScenario(1, true);
         feeds.reserve("feed", createRequest());

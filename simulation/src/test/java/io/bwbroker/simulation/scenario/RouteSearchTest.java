@@ -109,7 +109,7 @@ class RouteSearchTest {
     void leavesATransitDomainThatRefusesRouteAfterRoute() {
         RoutingModel model = RoutingModel.createRandom(new Random(4), 60, 400, 0, 0);
         addLeaves(model, "d59", "last");
-        model.addRule("d59", "size(links) < 1", _ -> false);
+        model.addRule("d59", "'absent' in links", _ -> false);
         String previousId = "d0";
         for (int i = 0; i < 12; i++) {
             addLeaves(model, previousId, "detour" + i);

@@ -193,7 +193,9 @@ public final class FeedPlanner {
                 && Reservations.getLeg(old).equals(FeedState.getLeg(intent, old.getLegId()))
                 && (Reservations.isPrimary(old)
                         ? path.isEmpty() || path.equals(old.getPathList())
-                        : degraded.get() || !sharingBackupIds.get().contains(old.getRequestId()));
+                        : degraded.get()
+                                || (!sharingBackupIds.get().contains(old.getRequestId())
+                                        && Collections.disjoint(path, old.getPathList())));
     }
 
     private Reservation createMember(Part part, FeedIntent intent, String legId, FeedRevision revision) {
