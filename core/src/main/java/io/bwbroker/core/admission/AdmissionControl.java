@@ -14,6 +14,7 @@ import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
+import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
@@ -36,6 +37,9 @@ public final class AdmissionControl {
 
     private final Terms terms;
     private final Tariff tariff;
+
+    /** Another node, with a newer time zone database, may have accepted the terms. This one then admits nothing. */
+    private final boolean timeZoneKnown;
     /** An offer with the refund tiers and no price. */
     private final OfferList offerTemplate;
 
@@ -50,7 +54,8 @@ public final class AdmissionControl {
 
     public AdmissionControl(Terms terms, Topology topology, Function<String, LinkCalendar> calendars) {
         this.terms = terms;
-        this.tariff = Tariff.parse(terms.getPricing());
+        this.timeZoneKnown = Tariff.isKnownZone(terms.getPricing().getTimeZone());
+        this.tariff = Tariff.parse(timeZoneKnown ? terms.getPricing() : Pricing.getDefaultInstance());
         this.offerTemplate = OfferList.copyOf(List.of(
                 Offer.newBuilder().addAllRefundTiers(terms.getRefundTiersList()).build()));
         this.rules = RuleSet.compile(terms.getAdmission());
@@ -149,6 +154,10 @@ public final class AdmissionControl {
                             "hold_quota",
                             "of " + local.getUpstreamDomain() + " is smaller than this one request")
                     .setScope(Refusal.Scope.UPSTREAM);
+        }
+        if (!timeZoneKnown) {
+            return refuseByRule(local, "time_zone", "admits nothing while the leader's runtime lacks pricing.time_zone")
+                    .setScope(Refusal.Scope.DOMAIN);
         }
         if (local.getStartS() < horizonS) {
             return refuseByRule(local, "horizon", "does not admit a start more than a day in the past");

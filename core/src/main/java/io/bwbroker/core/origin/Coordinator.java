@@ -121,7 +121,7 @@ public final class Coordinator implements OriginListener {
             operation.onHeld(signal.offers());
         } else if (operation instanceof Transaction.Member member && member.mayBeConfirmed()) {
             Signal answer = signal.toMessage();
-            inheritedCommits.handleSignal(answer, () -> member.onSignal(answer));
+            inheritedCommits.handleSignal(member.reservation.getCustomer(), answer, () -> member.onSignal(answer));
         } else if (operation != null) {
             operation.onSignal(signal.toMessage());
         }

@@ -35,6 +35,8 @@ final class GroupSetup {
     /** How often a member that found no capacity beside its siblings is moved ahead of them, without a gain from the last order. */
     private static final int MAX_REORDER_COUNT = 3;
 
+    private static final int MAX_START_COUNT_PER_TURN = 32;
+
     /** The progress of one member in the present round. */
     private static final class Slot {
         final Transaction.Member member;
@@ -224,6 +226,10 @@ final class GroupSetup {
     private int voteCount;
     private long lastVoteMs;
     private int roundCount;
+
+    /** The round in which further members start at the next timer, or -1. */
+    private int pausedRound = -1;
+
     private int reorderCount;
 
     /** The most members that had a route when one was refused, since the first change of their order. */
@@ -266,12 +272,26 @@ final class GroupSetup {
     /** Starts the members that can start, or has the transaction decided if all are held. */
     void advance() {
         int round = roundCount;
-        for (Slot slot : slots.stream()
+        if (pausedRound == round) {
+            return;
+        }
+        List<Slot> ready = slots.stream()
                 .filter(slot -> slot.isReady() && !slot.sequential)
-                .toList()) {
+                .toList();
+        for (Slot slot : Iterables.limit(ready, MAX_START_COUNT_PER_TURN)) {
             if (round == roundCount) {
                 startMember(slot);
             }
+        }
+        if (round == roundCount && ready.size() > MAX_START_COUNT_PER_TURN) {
+            pausedRound = round;
+            coordinator.getScheduler().schedule(1, () -> {
+                if (round == roundCount) {
+                    pausedRound = -1;
+                    advance();
+                }
+            });
+            return;
         }
         if (round != roundCount || slots.stream().anyMatch(slot -> slot.setup != null)) {
             return;

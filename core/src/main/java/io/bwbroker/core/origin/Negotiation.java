@@ -471,7 +471,7 @@ abstract class Negotiation extends Operation {
         }
     }
 
-    private void refuseRequest(Refusal refusal, boolean byOrigin) {
+    final void refuseRequest(Refusal refusal, boolean byOrigin) {
         cancel();
         Reservation.Builder refused =
                 createOutcome().setPhase(Reservation.Phase.REFUSED).setRefusal(refusal);
@@ -492,7 +492,7 @@ abstract class Negotiation extends Operation {
                 .setMayShareLinks(reservation.getMayShareLinks() || search.hasRelaxedFixedRoute());
     }
 
-    private Refusal createRefusal(Refusal.Reason reason, String detail) {
+    final Refusal createRefusal(Refusal.Reason reason, String detail) {
         return Refusal.newBuilder()
                 .setReason(reason)
                 .setDomain(coordinator.getState().getDomainId())

@@ -70,13 +70,15 @@ abstract class Operation {
         return waiters.stream().anyMatch(Waiter::isWaiting);
     }
 
-    /** Each listener is notified once, and may add itself again. */
+    /** Each listener is notified once, and may add itself again. Invalid input fails its call, and not the node. */
     final void notifyListeners(Reservation reservation) {
         List<Waiter> notified = List.copyOf(waiters);
         waiters.clear();
         for (Waiter waiter : notified) {
-            if (waiter.isWaiting()) {
+            if (waiter.call == null) {
                 waiter.listener.accept(reservation);
+            } else if (waiter.call.isOpen()) {
+                waiter.call.runHandler(() -> waiter.listener.accept(reservation));
             }
         }
     }

@@ -2,7 +2,9 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.List;
@@ -189,7 +191,19 @@ abstract class Setup extends Negotiation {
         forgetProbe();
         holdStartMs = coordinator.getMonotonicMs();
         holdQueued = false;
-        hold = new OpenSignal(coordinator, createAttempt(), Signal.Type.HOLD);
+        LocalAttempt local = createAttempt();
+        if (reservation.getRequest().hasReplaces()
+                && ReceiptSealer.estimateListBytes(local, reservation) > ReceiptSealer.MAX_LIST_BYTES) {
+            coordinator.unregisterAttempt(local);
+            refuseRequest(
+                    createRefusal(
+                            Refusal.Reason.POLICY,
+                            "the receipts of a replacement across " + local.getDomainCount() + " domains would exceed "
+                                    + ReceiptSealer.MAX_LIST_BYTES + " bytes"),
+                    true);
+            return;
+        }
+        hold = new OpenSignal(coordinator, local, Signal.Type.HOLD);
     }
 
     private void abortHold() {

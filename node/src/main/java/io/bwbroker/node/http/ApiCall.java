@@ -30,6 +30,7 @@ public final class ApiCall {
         void invoke(Consumer<Reply<T>> callback);
     }
 
+    private static final int MAX_INLINE_ROW_COUNT = 128;
     private static final Logger LOG = LoggerFactory.getLogger(ApiCall.class);
 
     private final Dispatcher dispatcher;
@@ -117,6 +118,17 @@ public final class ApiCall {
     public void respondJson(int status, ImmutableContent fields) {
         releaseBudget();
         exchange.encodeAndRespond(() -> Response.createJson(status, fields));
+    }
+
+    /** As {@link #respondJson(int, ImmutableContent)}, but a worker encodes a document of many rows, which can have tens of megabytes. */
+    public void respondJson(int status, int rowCount, ImmutableContent fields) {
+        if (rowCount <= MAX_INLINE_ROW_COUNT) {
+            respondJson(status, fields);
+        } else {
+            await(
+                    CompletableFuture.supplyAsync(() -> Response.createJson(status, fields), threads.worker()),
+                    this::respond);
+        }
     }
 
     /** Begins a streamed response, which the caller continues on the exchange. */

@@ -98,7 +98,10 @@ record FeedRoutes(String domain, BrokerService broker) {
 
     private void sendFeed(ApiCall call, int status, FeedStatus feed) {
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respondJson(status, json -> FeedDocuments.writeFeed(json, domain, new FeedState(feed), nowS));
+        call.respondJson(
+                status,
+                feed.getReservationsCount(),
+                json -> FeedDocuments.writeFeed(json, domain, new FeedState(feed), nowS));
     }
 
     private void sendRevision(ApiCall call, int status, GroupStatus revision) {
@@ -107,7 +110,10 @@ record FeedRoutes(String domain, BrokerService broker) {
             return;
         }
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respondJson(status, json -> FeedDocuments.writeRevision(json, domain, revision, nowS));
+        call.respondJson(
+                status,
+                ReservationRoutes.countRows(revision),
+                json -> FeedDocuments.writeRevision(json, domain, revision, nowS));
     }
 
     private static String getCustomer(ApiCall call) {

@@ -14,6 +14,7 @@ import io.bwbroker.node.http.listing.Listings;
 import io.bwbroker.node.http.listing.ReservationPage;
 import io.bwbroker.node.http.listing.ReservationQuery;
 import io.bwbroker.node.http.transport.Response;
+import io.bwbroker.proto.FeedStatus;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
@@ -101,7 +102,7 @@ public final class ReservationRoutes {
             return;
         }
         long nowS = broker.getLocalView().getTimeMs() / 1_000;
-        call.respondJson(status, json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
+        call.respondJson(status, countRows(group), json -> ReservationDocuments.writeGroup(json, domain, group, nowS));
     }
 
     static int getStatus(String outcome) {
@@ -179,5 +180,12 @@ public final class ReservationRoutes {
 
     private static String getCustomer(ApiCall call) {
         return call.getCredential().getCustomer();
+    }
+
+    static int countRows(GroupStatus group) {
+        return group.getReservationsCount()
+                + group.getFeedsList().stream()
+                        .mapToInt(FeedStatus::getReservationsCount)
+                        .sum();
     }
 }

@@ -103,6 +103,15 @@ public final class Tariff {
         }
     }
 
+    /** Returns whether this runtime has the rules of {@code zoneId}. The empty ID stands for UTC. */
+    public static boolean isKnownZone(String zoneId) {
+        try {
+            return zoneId.isEmpty() || ZoneId.of(zoneId) != null;
+        } catch (DateTimeException _) {
+            return false;
+        }
+    }
+
     /** Returns the price without the setup fee, rounded up once. {@code upstreamDomain} is empty at the origin. */
     public BigInteger computeUsageMicros(String upstreamDomain, long mbps, long startS, long endS) {
         BigInteger rateSeconds =
