@@ -135,6 +135,7 @@ final class Transport implements AutoCloseable {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + timeout.toNanos();
         Duration silenceTimeout = RetryRules.SILENCE_TIMEOUT;
+        Set<NodeConnection> reloadedNodes = new HashSet<>();
         Set<NodeConnection> untrustedNodes = new HashSet<>();
         String lastAnswer = null;
         boolean maybeExecutedEarlier = false;
@@ -173,7 +174,12 @@ final class Transport implements AutoCloseable {
                 lastResult = status == 202 ? "still pending" : describeProblem(response);
                 lastAnswer = lastResult;
             } catch (IOException failure) {
-                if (hasCertificateCause(failure) && untrustedNodes.add(node) && untrustedNodes.size() == nodes.size()) {
+                if (hasCertificateCause(failure) && reloadedNodes.add(node)) {
+                    // The next connection reads the CA file again, which a rotation may have changed.
+                    node.close();
+                } else if (hasCertificateCause(failure)
+                        && untrustedNodes.add(node)
+                        && untrustedNodes.size() == nodes.size()) {
                     throw new BrokerException(
                             "no node of domain %s has a valid certificate from the CA in %s: %s"
                                     .formatted(endpoint.id(), endpoint.caFile(), failure.getMessage()),

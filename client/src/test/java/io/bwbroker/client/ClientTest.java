@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -300,6 +301,19 @@ class ClientTest {
         try (OperatorClient operator = new OperatorClient(createEndpoint(node), "token")) {
             assertThatThrownBy(() -> operator.call("DELETE", "/v1/domain/sites/s", null))
                     .isInstanceOf(OutcomeUnknownException.class);
+        }
+    }
+
+    @Test
+    void readsCaFileAgainAfterACertificateFailure(@TempDir Path caDirectory) throws IOException {
+        Path caFile = Files.copy(otherIdentity.caFile(), caDirectory.resolve("ca.pem"));
+        MockNode node = startNode(createResponse(200, ""));
+        try (OperatorClient operator =
+                new OperatorClient(new DomainEndpoint("d1", List.of(node.getUrl()), caFile), "token")) {
+            assertThatThrownBy(operator::listLinks).hasMessageContaining("valid certificate");
+
+            Files.write(caFile, Files.readAllBytes(identity.caFile()));
+            assertThat(operator.listLinks()).isEmpty();
         }
     }
 }
