@@ -1,13 +1,19 @@
 package io.bwbroker.core.admission;
 
+import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
+import dev.cel.common.types.CelKind;
+import dev.cel.common.types.CelType;
 import io.bwbroker.core.model.names.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the time and memory of a CEL expression without running it. A unit is about one evaluated node, and every value
@@ -23,6 +29,15 @@ final class CelCost {
     private static final int ITERATION_COST = 4;
     /** Covers parsing text, looking up a time zone, and the exception of a call that fails. */
     private static final int FALLIBLE_CALL_COST = 20;
+
+    /** The further cost of an overflow, a division by zero, a missing element or a failed conversion. */
+    private static final int VALUE_ERROR_COST = 50;
+
+    /** The cost of a call that finds no overload for a dynamically typed argument. */
+    private static final int TYPE_ERROR_COST = 300;
+
+    private static final Set<String> PARTIAL_FUNCTIONS = Set.of(
+            "_+_", "_-_", "-_", "_*_", "_/_", "_%_", "_[_]", "int", "uint", "double", "bool", "timestamp", "duration");
 
     private static final Set<String> INFALLIBLE_FUNCTIONS = Set.of(
             "_==_",
@@ -44,14 +59,16 @@ final class CelCost {
             "contains");
 
     private final double limit;
+    private final @Nullable CelAbstractSyntaxTree checkedAst;
     private double cost;
 
-    private CelCost(double limit) {
+    private CelCost(double limit, @Nullable CelAbstractSyntaxTree checkedAst) {
+        this.checkedAst = checkedAst;
         this.limit = limit;
     }
 
-    /** Returns the greatest cost on a path of {@code domainCount} domains, or some value above {@code limit}. */
-    static double estimateCost(CelExpr expression, int domainCount, double limit) {
+    /** Returns the greatest cost on a path of {@code domainCount} domains, or some value above {@code limit}. If {@code ast} is type-checked, that includes the errors that a logical operator can absorb. */
+    static double estimateCost(CelAbstractSyntaxTree ast, int domainCount, double limit) {
         Map<String, ValueBound> variables = new HashMap<>();
         CelRule.VARIABLE_TYPES.forEach((name, type) -> variables.put(
                 name,
@@ -60,8 +77,8 @@ final class CelCost {
                     case LIST -> ValueBound.ofContainer(domainCount, ID);
                     default -> ValueBound.SCALAR;
                 }));
-        CelCost estimator = new CelCost(limit);
-        estimator.visitNode(expression, new Scope(variables, variables, 1));
+        CelCost estimator = new CelCost(limit, ast.isChecked() ? ast : null);
+        estimator.visitNode(ast.getExpr(), new Scope(variables, variables, 1));
         return estimator.cost;
     }
 
@@ -136,6 +153,7 @@ final class CelCost {
         ValueBound last = arguments.isEmpty() ? ValueBound.SCALAR : arguments.getLast();
         String function = call.function().replaceFirst("^\\.", "");
         addCost(INFALLIBLE_FUNCTIONS.contains(function) ? 0 : FALLIBLE_CALL_COST, scope);
+        addCost(checkedAst == null ? 0 : estimateErrorCost(function, call, checkedAst), scope);
         if (function.equals("contains")) {
             addCost(first.length() * last.length() / 256, scope);
         } else if (function.equals("matches")) {
@@ -151,6 +169,20 @@ final class CelCost {
             case "bytes" -> ValueBound.ofUnknownText(MAX_BYTES_PER_CHARACTER * first.length());
             default -> ValueBound.SCALAR;
         };
+    }
+
+    private static int estimateErrorCost(String function, CelExpr.CelCall call, CelAbstractSyntaxTree ast) {
+        List<CelExpr> arguments =
+                Stream.concat(call.target().stream(), call.args().stream()).toList();
+        Set<CelKind> kinds = arguments.stream()
+                .map(argument -> ast.getType(argument.id()).map(CelType::kind).orElse(CelKind.DYN))
+                .collect(Collectors.toSet());
+        if (kinds.contains(CelKind.DYN)) {
+            return TYPE_ERROR_COST;
+        }
+        boolean concatenates = function.equals("_+_")
+                && (kinds.contains(CelKind.STRING) || kinds.contains(CelKind.BYTES) || kinds.contains(CelKind.LIST));
+        return PARTIAL_FUNCTIONS.contains(function) && !concatenates ? VALUE_ERROR_COST : 0;
     }
 
     private static double estimateMatchCost(ValueBound subject, ValueBound pattern) {

@@ -55,7 +55,7 @@ final class CelRule {
     /** A rule before type checking, which is only safe once its cost is known to be small. */
     record Parsed(String name, CelAbstractSyntaxTree ast) {
         double estimateCost(int domainCount, double limit) {
-            return CelCost.estimateCost(ast.getExpr(), domainCount, limit);
+            return CelCost.estimateCost(ast, domainCount, limit);
         }
 
         /** Throws {@link IllegalArgumentException} unless the expression is well typed and boolean. */
@@ -69,11 +69,13 @@ final class CelRule {
     }
 
     private final Parsed source;
+    private final CelAbstractSyntaxTree checkedAst;
     private final CelRuntime.Program program;
     private final Set<String> variables;
 
     private CelRule(Parsed source, CelAbstractSyntaxTree ast) throws CelException {
         this.source = source;
+        this.checkedAst = ast;
         this.program = CEL.createProgram(ast);
         this.variables = CelNavigableAst.fromAst(ast)
                 .getRoot()
@@ -99,6 +101,10 @@ final class CelRule {
 
     double estimateCost(int domainCount, double limit) {
         return source.estimateCost(domainCount, limit);
+    }
+
+    double estimateCostWithErrors(int domainCount, double limit) {
+        return CelCost.estimateCost(checkedAst, domainCount, limit);
     }
 
     /** Returns a description of a literal on which the rule's evaluation fails, or null. */

@@ -32,6 +32,9 @@ public final class RuleSet {
     /** Only new terms are rejected for it: a stored rule still admits the requests that do not reach the literal. */
     private final @Nullable String invalidLiteral;
 
+    /** Likewise only for new terms. */
+    private final double costWithErrors;
+
     private final int maxDomainCount;
 
     private RuleSet(List<AdmissionRule> sources) {
@@ -41,6 +44,9 @@ public final class RuleSet {
                         .map(problem -> "rule " + rule.getName() + " is invalid: " + problem))
                 .findFirst()
                 .orElse(null);
+        costWithErrors = rules.stream()
+                .mapToDouble(rule -> rule.estimateCostWithErrors(GUARANTEED_DOMAIN_COUNT, MAX_COST))
+                .sum();
         int domainCount = GUARANTEED_DOMAIN_COUNT;
         while (domainCount < Limits.MAX_PATH_DOMAINS && estimateCost(domainCount + 1) <= MAX_COST) {
             domainCount++;
@@ -64,6 +70,12 @@ public final class RuleSet {
         }
         if (invalidLiteral != null) {
             throw new InvalidInputException("admission.rules", invalidLiteral);
+        }
+        if (costWithErrors > MAX_COST) {
+            throw new InvalidInputException(
+                    "admission.rules",
+                    "are too expensive if their arithmetic, conversions and calls on dyn values fail: the cost exceeds "
+                            + MAX_COST + " units");
         }
     }
 

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleSetTest {
     private static final String ALL_PAIRS = "domains.all(d, links.all(l, l != d))";
@@ -167,5 +169,16 @@ class RuleSetTest {
                         IntStream.range(1, domainCount).mapToObj(i -> "l" + i).toList())
                 .build();
         return LocalAttempt.parseStored(attempt.toByteString(), "d1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"dyn(x) < customer, 100", "x / (mbps - mbps) > 0, 130", "x + 9223372036854775807 > 0, 400"})
+    void rejectsNewRuleThatAbsorbsManyErrors(String failingCondition, int count) {
+        String expression = Collections.nCopies(count, 1) + ".all(x, " + failingCondition + " || true)";
+        RuleSet rules = RuleSet.compile(Admission.newBuilder()
+                .addRules(AdmissionRule.newBuilder().setName("r").setExpression(expression))
+                .build());
+
+        assertThatThrownBy(rules::checkValid).hasMessageContaining("calls on dyn values fail");
     }
 }
