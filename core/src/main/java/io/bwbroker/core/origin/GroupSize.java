@@ -15,6 +15,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Rejects a group before it is recorded, if a later step would exceed a log entry or one turn of the state thread. */
@@ -37,7 +38,7 @@ final class GroupSize {
         LongSummaryStatistics byteCounts = new LongSummaryStatistics();
         for (Reservation named : feeds.listReservations(customer, requestIds)) {
             if (Reservations.wasConfirmed(named) && feedIds.add(Reservations.getFeedId(named))) {
-                byteCounts.accept(feeds.getFeed(named).toStatus().getSerializedSize());
+                byteCounts.accept(estimateAnswerBytes(feeds.getFeed(named)));
                 if (byteCounts.getSum() - byteCounts.getMax() > MAX_OTHER_FEED_BYTES) {
                     throw new InvalidInputException(
                             "body",
@@ -85,6 +86,21 @@ final class GroupSize {
             }
         }
         checkBytes(byteCount, MAX_CONFIRMATION_BYTES);
+    }
+
+    /** Includes the backups that each part of the primary lists, because the answer to the group has all of its feeds. */
+    private static long estimateAnswerBytes(FeedState feed) {
+        Map<Boolean, List<Reservation>> bookedByPrimary =
+                feed.listBooked().stream().collect(Collectors.partitioningBy(Reservations::isPrimary));
+        long byteCount = feed.toStatus().getSerializedSize();
+        for (Reservation primary : bookedByPrimary.getOrDefault(true, List.of())) {
+            for (Reservation backup : bookedByPrimary.getOrDefault(false, List.of())) {
+                byteCount += Reservations.overlap(primary, backup)
+                        ? backup.getRequestId().length()
+                        : 0;
+            }
+        }
+        return byteCount;
     }
 
     /** Includes the outages that may be recorded until the confirmation. */

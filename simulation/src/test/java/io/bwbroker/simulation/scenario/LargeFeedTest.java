@@ -4,6 +4,7 @@ import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Extension;
@@ -24,6 +25,7 @@ class LargeFeedTest {
     private final FeedScenario feeds = new FeedScenario(2, true);
     private final Scenario scenario = feeds.scenario;
     private int idCount;
+    private String feedId = "feed";
 
     @Test
     void groupBooksAReservationAndReleasesAFeedWithManyBackups() {
@@ -103,7 +105,25 @@ class LargeFeedTest {
                 .allMatch(Reservations::isBooked);
     }
 
-    static Map<String, String> createLabels() {
+    @Test
+    void listsOfBackupsCountTowardTheSizeOfAGroup() {
+        Map<String, FeedRevision> revisions = new LinkedHashMap<>();
+        for (String id : List.of("first", "second")) {
+            feedId = id;
+            feeds.reserve(feedId, createRequest());
+            extendFeed(60);
+            addBackups(200).getValue();
+            revisions.put(
+                    feedId, FeedRevision.newBuilder().setReroutePercent(10).build());
+        }
+
+        assertThat(putGroup(Map.of(), revisions).getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.detail()).contains("split the group"));
+    }
+
+    private static Map<String, String> createLabels() {
         return IntStream.range(0, 16)
                 .boxed()
                 .collect(Collectors.toMap(index -> "%064d".formatted(index), _ -> "v".repeat(256)));
@@ -119,13 +139,13 @@ class LargeFeedTest {
 
     private List<String> extendFeed(int count) {
         return IntStream.range(0, count)
-                .mapToObj(_ -> feeds.extend(createId(), "feed").getRequestId())
+                .mapToObj(_ -> feeds.extend(createId(), feedId).getRequestId())
                 .toList();
     }
 
     private ClientCall<GroupStatus> addBackups(int count) {
         ReservationRequest backup =
-                createRequest().setDurationS(30 * 86_400).setDiverseFrom("feed").build();
+                createRequest().setDurationS(30 * 86_400).setDiverseFrom(feedId).build();
         Map<String, ReservationRequest> requests = new LinkedHashMap<>();
         IntStream.range(0, count).forEach(_ -> requests.put(createId(), backup));
         return putGroup(requests, Map.of());
