@@ -9,3 +9,6 @@
 **Fix.** Start, end and each label are merged separately, for which `book.row` has a hash of each.
 
 **Test.** `SyncIT`: `mergesAnEditedIntervalWithExtraTime` and `keepsAReplacementAndALabelThatWereAddedElsewhere`.
+
+A label column that was not UTF-8 counted as deleted, so a sync removed it from every feed. That is now an error
+(`SyncIT.removesNoLabelBecauseTheFileIsNotUtf8`).

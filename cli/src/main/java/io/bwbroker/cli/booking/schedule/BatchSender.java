@@ -35,7 +35,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Sends a plan to the origins: first the releases, then the changes, then the additions, so that each can use the freed capacity. */
 final class BatchSender {
@@ -183,9 +182,7 @@ final class BatchSender {
         try {
             return sendGroup(batch, origin, true);
         } catch (RejectedException failure) {
-            boolean changed = Stream.concat(
-                            batch.steps().stream().flatMap(step -> Stream.ofNullable(step.feed())),
-                            batch.releases().stream())
+            boolean changed = batch.streamFeeds()
                     .anyMatch(feed -> feed.origin().equals(batch.origin()) && hasChanged(feed, origin));
             // An origin that runs adc90eb rejects the preconditions as unknown fields.
             if (!changed && String.valueOf(failure.getMessage()).contains("expected_changed_by")) {
@@ -196,7 +193,8 @@ final class BatchSender {
         }
     }
 
-    private static boolean hasChanged(Feed feed, BrokerClient origin) {
+    /** Returns whether {@code feed} was released, or changed by a customer's call, since it was read. */
+    static boolean hasChanged(Feed feed, BrokerClient origin) {
         return origin.getFeed(feed.feedId())
                 .filter(present -> !present.isReleased()
                         && FeedRevision.EMPTY

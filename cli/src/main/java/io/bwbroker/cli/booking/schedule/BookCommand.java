@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.collect.Maps;
+import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.Connection;
@@ -30,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,6 +147,10 @@ public final class BookCommand implements Callable<Integer> {
                 errors.listMessages().forEach(this::printNote);
             }
             checkErrors(errors, booked);
+            if (sync) {
+                LabelColumns.checkBookedLabels(
+                        table, booked.streamAll().filter(Lookups::isUnfinished).toList());
+            }
             return bookRows(rows, rowIds, federation, booked, pending);
         }
     }
@@ -313,19 +319,25 @@ public final class BookCommand implements Callable<Integer> {
                 return reviewed;
             }
             consent.requireConsent(plan, schedule, output);
-            if (!consent.isInteractive() || hasSilentOrigin(federation)) {
+            if (!consent.isInteractive() || (!hasChangedFeed(plan, federation) && consent.isApproved(plan, schedule))) {
                 return reviewed;
             }
         }
     }
 
     /** An origin that has failed during the question must not stop the steps at the others. Their preconditions still protect the revisions. */
-    private static boolean hasSilentOrigin(FederationClient federation) {
-        return CompletableFuture.allOf(federation.listOrigins().stream()
-                        .map(origin -> federation.getClient(origin).getDirectoryAsync())
-                        .toArray(CompletableFuture<?>[]::new))
-                .handle((_, failure) -> failure != null)
-                .completeOnTimeout(true, RetryRules.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+    private static boolean hasChangedFeed(BookingPlan plan, FederationClient federation) {
+        return CompletableFuture.supplyAsync(
+                        () -> plan.batches().stream()
+                                .flatMap(BookingPlan.Batch::streamFeeds)
+                                .gather(Gatherers.mapConcurrent(
+                                        BookedFeeds.MAX_CONCURRENT_LOOKUPS,
+                                        feed -> BatchSender.hasChanged(feed, federation.getClient(feed.origin()))))
+                                .toList()
+                                .contains(true),
+                        Thread::startVirtualThread)
+                .exceptionally(_ -> false)
+                .completeOnTimeout(false, RetryRules.RESPONSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 

@@ -74,6 +74,10 @@ record BookingPlan(List<Batch> batches, List<BookingResult> finalResults, List<S
      * @param grouped false for a single new row, whose new backup is requested separately, so that a refusal leaves its primary
      */
     record Batch(String origin, boolean grouped, List<Step> steps, List<Feed> releases) {
+        Stream<Feed> streamFeeds() {
+            return Stream.concat(steps.stream().flatMap(step -> Stream.ofNullable(step.feed())), releases.stream());
+        }
+
         static Batch createRelease(Feed feed) {
             return new Batch(feed.origin(), false, List.of(), List.of(feed));
         }

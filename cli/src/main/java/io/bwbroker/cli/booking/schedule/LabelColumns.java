@@ -1,7 +1,9 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.base.CharMatcher;
+import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.text.Labels;
+import io.bwbroker.client.Feed;
 import io.bwbroker.core.model.names.Identifiers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -43,6 +45,20 @@ final class LabelColumns {
                 indexesByName.put(name, index);
             } else {
                 ignoredHeadings.add(heading);
+            }
+        }
+    }
+
+    /** Throws if a column that is not UTF-8 is a label of one of {@code feeds}. A sync would take it for deleted, and remove it from all. */
+    static void checkBookedLabels(Table table, List<Feed> feeds) {
+        List<String> headings = table.header().getRow().cells();
+        for (String heading : headings) {
+            String name = Labels.normalizeName(heading);
+            int index = headings.indexOf(heading);
+            if (table.rows().stream().anyMatch(row -> row.getCell(index).contains("\uFFFD"))
+                    && feeds.stream().anyMatch(feed -> feed.labels().containsKey(name))) {
+                throw new CommandException("nothing was changed, because the column of the label " + name
+                        + " has text that is not UTF-8; save the file as CSV UTF-8 or .xlsx");
             }
         }
     }

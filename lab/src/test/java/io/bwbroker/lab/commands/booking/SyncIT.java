@@ -1,5 +1,6 @@
 package io.bwbroker.lab.commands.booking;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.SECONDS;
@@ -486,6 +487,17 @@ class SyncIT extends SyncFixture {
         runSync(0, " --overwrite", row);
 
         assertLegs("backup-only", "19:00", "21:00", "primary", "backup");
+    }
+
+    @Test
+    void removesNoLabelBecauseTheFileIsNotUtf8() throws Exception {
+        runSync(0, "", createRow("encoded").replace("m1", "K\u00F6ln"));
+        Path file = directory.resolve("season.csv");
+        Files.writeString(file, Files.readString(file), ISO_8859_1);
+
+        assertThat(runCommand(2, "book " + file + " --sync --yes")).contains("not UTF-8");
+
+        assertThat(getFeed("encoded").labels()).containsEntry("match", "K\u00F6ln");
     }
 
     private void assertLegs(String id, String start, String end, String... roles) {
