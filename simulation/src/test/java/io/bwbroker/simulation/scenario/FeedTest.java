@@ -87,6 +87,20 @@ class FeedTest {
     }
 
     @Test
+    void newBackupEndsTheUnprotectedEventOfARemovedOne() {
+        FeedScenario feed = new FeedScenario(2, true);
+        feed.reserve("feed", createRequest());
+        feed.revise(FeedRevision.newBuilder().setBackup(true));
+        feed.terminateReservation("z", "feed:backup");
+        feed.revise(FeedRevision.newBuilder().setBackup(false));
+        assertThat(feed.listEvents(Event.Type.PROTECTED)).isEmpty();
+
+        feed.revise(FeedRevision.newBuilder().setBackup(true));
+
+        assertThat(feed.listEvents(Event.Type.PROTECTED)).hasSize(1);
+    }
+
+    @Test
     void backupOfADeletedFeedIsRejected() {
         FeedScenario feed = new FeedScenario(2, true);
         feed.reserve("feed", createRequest());

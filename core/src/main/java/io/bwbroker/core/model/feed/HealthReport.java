@@ -40,11 +40,12 @@ public final class HealthReport {
                     feed.clearReportedOutage();
                 }
             }
-            if (health != reported
+            if ((health != reported || (health == Feed.Health.OK && feed.getReportedUnprotected()))
                     && health != Feed.Health.IMPAIRED
                     && state.getIntent().getBackupsCount() > 0) {
                 record.addEvents(
                         event.setType(health == Feed.Health.OK ? Event.Type.PROTECTED : Event.Type.UNPROTECTED));
+                feed.setReportedUnprotected(health != Feed.Health.OK);
             }
         }
         if (!hasOutage && feed.getRefusedReroutesCount() > 0) {
