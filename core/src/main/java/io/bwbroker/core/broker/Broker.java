@@ -5,7 +5,6 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.BrokerService;
 import io.bwbroker.core.api.DomainView;
-import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.NeighbourListener;
 import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.api.RecoveryReport;
@@ -466,12 +465,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkPhase(RecoveryPhase.ADMITTING);
             Identifiers.checkName("neighbour", neighbourId);
-            if (sessions.isConnected(neighbourId)) {
-                throw new InvalidInputException(
-                        Reply.Kind.CONFLICT,
-                        "neighbour",
-                        neighbourId + " is connected; terminate its reservations instead");
-            }
+
             leader.terminations.writeOff(actor, neighbourId, reason, call);
         });
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.DecodedAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.origin.DisruptionRecorder;
 import io.bwbroker.core.signalling.SignalValidator;
@@ -12,12 +14,15 @@ import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Carries disruptions to the origins of their attempts, and repeats them until an origin answers that it has recorded them. */
 public final class NoticeSender {
@@ -42,15 +47,21 @@ public final class NoticeSender {
         /** {@code replacementId} is {@code Signal.replaced_by}. */
         void onNoted(String replacementId) {}
 
-        /** Replaces an earlier notice of the same outage, and does nothing if an equal one is under way. */
+        /** The origin has no outcome for the request yet. The notice goes on. */
+        void onRequestPending() {}
+
+        /** Replaces an earlier notice of the same outage. If an equal one has stalled, the work that follows from that is started again. */
         final void start() {
             Notice earlier = notices.get(getKey());
-            if (earlier == null || !earlier.disruption.equals(disruption)) {
+            if (earlier == null || !earlier.disruption.equals(disruption) || earlier.source != source) {
                 if (earlier != null) {
                     earlier.cancel();
                 }
                 notices.put(getKey(), this);
                 scheduler.getOutbox().add(this);
+            } else if (earlier.hasStalled()) {
+                // In a task of its own, so that it does not fill the window of the sweep.
+                scheduler.enqueue(() -> earlier.onStalled());
             }
         }
 
@@ -61,7 +72,25 @@ public final class NoticeSender {
 
         @Override
         protected final void send() {
+            if (!Disruptions.isTermination(disruption)) {
+                relayOutageCopy(local, disruption);
+            }
             relayNotice(local, disruption);
+        }
+
+        /** The origin answers no new outage while it releases, and the {@code RELEASE} has collected it here. */
+        @Override
+        protected final void repeatAfterTimeout() {
+            AttemptRecord attemptRecord =
+                    Disruptions.isTermination(disruption) || !reader.isAttemptRecordResident(local)
+                            ? null
+                            : reader.log().findAttemptRecord(local);
+            if (attemptRecord != null && attemptRecord.hasReleasedAtS()) {
+                notices.remove(getKey());
+                cancel();
+            } else {
+                send();
+            }
         }
 
         @Override
@@ -85,6 +114,7 @@ public final class NoticeSender {
     }
 
     private final DomainState state;
+    private final StoreReader reader;
     private final Scheduler scheduler;
     private final BrokerEnvironment environment;
     private final DisruptionRecorder origin;
@@ -92,6 +122,7 @@ public final class NoticeSender {
     private final OutageVerifier verifier;
 
     private final Map<NoticeKey, Notice> notices = new HashMap<>();
+    private Predicate<LocalAttempt> settledWithoutUpstream = _ -> false;
 
     /** The origin records nothing while {@code recording} is false. An owner answers {@code VERIFY} only while {@code admitting}. */
     public NoticeSender(
@@ -102,11 +133,17 @@ public final class NoticeSender {
             BooleanSupplier recording,
             BooleanSupplier admitting) {
         this.state = state;
+        this.reader = reader;
         this.scheduler = reader.scheduler();
         this.environment = environment;
         this.origin = origin;
         this.recording = recording;
         this.verifier = new OutageVerifier(state, reader, environment, admitting, this::relayNotice);
+    }
+
+    /** This domain answers the termination of an attempt that passes {@code check} in place of the origin. */
+    void setSettlementCheck(Predicate<LocalAttempt> check) {
+        settledWithoutUpstream = check;
     }
 
     /** Called when any domain has recovered, because its outages or this origin's copies of them may be out of date. */
@@ -122,17 +159,67 @@ public final class NoticeSender {
                 || signal.getDisruptionsCount() != 1
                 || !(signal.getReplacedBy().isEmpty() || Identifiers.isValidRequestId(signal.getReplacedBy()))
                 || !neighbourId.equals(fromUpstream ? local.getUpstreamDomain() : local.getDownstreamDomain())
-                || !fitsPath(local, signal.getDisruptions(0), fromUpstream ? local.index() : local.index() + 1)) {
+                || !fitsPath(local, signal.getDisruptions(0), getMinIndex(local, signal))) {
             environment.logEvent(
                     "signal_rejected",
                     "",
                     signal.getType() + " from " + neighbourId + ": the disruption does not fit the path");
         } else if (signal.getType() == Signal.Type.VERIFY) {
             verifier.relayQuery(local, signal.getDisruptions(0));
+        } else if (fromUpstream
+                && local.attempt()
+                                .getDomainsList()
+                                .indexOf(signal.getDisruptions(0).getDomain())
+                        < local.index()) {
+            relayOutageCopy(local, signal.getDisruptions(0));
+        } else if (!fromUpstream
+                && Disruptions.isTermination(signal.getDisruptions(0))
+                && settledWithoutUpstream.test(local)) {
+            reader.log().runWhenAllDurable(() -> relayAnswer(local, signal.getDisruptions(0), ""));
         } else if (fromUpstream) {
             relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());
         } else {
             relayNotice(local, signal.getDisruptions(0));
+        }
+    }
+
+    /** Returns the first index of the path at which the domain of the disruption in {@code signal} may be. */
+    private static int getMinIndex(LocalAttempt local, Signal signal) {
+        if (signal.getType() == Signal.Type.DISRUPTED) {
+            return local.index() + 1;
+        }
+        return signal.getType() == Signal.Type.NOTED && !Disruptions.isTermination(signal.getDisruptions(0))
+                ? 0
+                : local.index();
+    }
+
+    /** A termination is credited without the origin if that is silent, so the last domain keeps the outages too. Nobody answers the copy. */
+    private void relayOutageCopy(LocalAttempt local, Disruption outage) {
+        if (!local.isLast()) {
+            environment.sendSignal(
+                    local.getDownstreamDomain(),
+                    createSignal(Signal.Type.NOTED, local, outage).build());
+        } else if (!local.isOrigin() && !reader.log().isBacklogFull()) {
+            reader.runWhenResident(local.getAttemptRecordKey(), () -> storeOutageCopy(local, outage));
+        }
+    }
+
+    private void storeOutageCopy(LocalAttempt local, Disruption outage) {
+        AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
+        if (attemptRecord == null || !attemptRecord.hasHold() || attemptRecord.hasReleasedAtS()) {
+            return;
+        }
+        List<Disruption> copies = new OutageList(
+                        attemptRecord.getOutageCopiesList(),
+                        local.attempt().getStartS(),
+                        local.attempt().getEndS())
+                .applyNotice(outage, environment.getDomainTimeMs() / 1000);
+        if (copies != null && !copies.equals(attemptRecord.getOutageCopiesList())) {
+            reader.log()
+                    .append(LogRecord.newBuilder()
+                            .setUpdatedAttemptRecord(attemptRecord.toBuilder()
+                                    .clearOutageCopies()
+                                    .addAllOutageCopies(copies)));
         }
     }
 
@@ -146,6 +233,10 @@ public final class NoticeSender {
                 verifier.onNoticeRecorded(local, disruption);
                 relayAnswer(local, disruption, replacementId);
             });
+            if (Disruptions.isTermination(disruption) && !disruption.getUnconfirmed() && origin.isPending(local)) {
+                // An earlier release ignores an answer that differs from its notice.
+                relayAnswer(local, disruption.toBuilder().setUnconfirmed(true).build(), "");
+            }
         }
     }
 
@@ -164,6 +255,8 @@ public final class NoticeSender {
             notices.remove(key);
             notice.complete();
             scheduler.enqueue(() -> notice.onNoted(replacementId));
+        } else if (notice != null && disruption.getUnconfirmed()) {
+            notice.onRequestPending();
         }
     }
 

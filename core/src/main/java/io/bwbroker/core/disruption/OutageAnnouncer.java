@@ -7,7 +7,6 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Outage;
 import java.util.LinkedHashSet;
@@ -72,7 +71,8 @@ final class OutageAnnouncer {
             for (Task task : current) {
                 if (task.concerns(hold)) {
                     LocalAttempt local = LocalAttempt.parseStored(hold.getAttempt(), state.getDomainId());
-                    notices.new Notice(local, createDisruption(task.outage), sweep).start();
+                    notices.new Notice(local, Disruptions.createDisruption(state.getDomainId(), task.outage), sweep)
+                            .start();
                 }
             }
         }
@@ -126,15 +126,5 @@ final class OutageAnnouncer {
     private boolean isCurrent(Task task) {
         return task.outage.hasWithdrawnAtS()
                 || state.getConfig().getMessage().getOutagesList().contains(task.outage);
-    }
-
-    private Disruption createDisruption(Outage outage) {
-        return Disruption.newBuilder()
-                .setDomain(state.getDomainId())
-                .setLink(outage.getLink())
-                .setSerial(outage.getSerial())
-                .setStartS(outage.getStartS())
-                .setEndS(Disruptions.getEndS(outage))
-                .build();
     }
 }

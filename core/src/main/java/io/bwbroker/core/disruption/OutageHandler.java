@@ -74,12 +74,14 @@ public final class OutageHandler {
     /** An outage with the same ID and other values is withdrawn. */
     public void putOutage(String actor, Outage request, PendingCall<Outage> call) {
         Outage existing = findOutage(request.getId());
-        if (existing != null && existing.toBuilder().clearSerial().build().equals(request)) {
+        if (existing != null
+                && existing.toBuilder().clearSerial().clearDeclaredAtS().build().equals(request)) {
             getOutage(request.getId(), call);
             return;
         }
         Outage outage = request.toBuilder()
                 .setSerial(configChanges.createOutageSerial())
+                .setDeclaredAtS(environment.getDomainTimeMs() / 1000)
                 .build();
         configChanges.append(
                 actor, ConfigChange.newBuilder().setPutOutage(outage).build());

@@ -36,8 +36,12 @@ import java.util.Objects;
  * does not answer, this domain and those downstream release by themselves, so no upstream carrier can keep the capacity.
  */
 public final class TerminationHandler {
+    /** A shorter time without a session is no evidence that a neighbour is down, because a change of leader on either side causes one. */
+    private static final long MIN_ABSENCE_MS = 2000;
+
     private final class TerminationNotice extends NoticeSender.Notice {
         private final Termination termination;
+        private boolean requestPending;
 
         TerminationNotice(LocalAttempt local, Termination termination) {
             notices.super(local, termination.getDisruption(), sweep);
@@ -47,28 +51,43 @@ public final class TerminationHandler {
         @Override
         protected void onStalled() {
             if (!local.isOrigin() && !ownReleases.containsKey(local.key())) {
-                OwnRelease release = new OwnRelease(local, disruption);
+                OwnRelease release = new OwnRelease(
+                        local,
+                        requestPending
+                                ? Disruptions.backdate(
+                                        disruption, local.attempt().getStartS())
+                                : disruption);
                 ownReleases.put(local.key(), release);
                 reader.scheduler().getOutbox().add(release);
             }
         }
 
+        /** A write-off may yet end the request, after which nothing may stay charged. */
+        @Override
+        void onRequestPending() {
+            requestPending = true;
+        }
+
         @Override
         void onNoted(String replacementId) {
-            if (replacementId.isEmpty()) {
-                // An origin that has lost the reservation answers without a RELEASE.
-                onStalled();
-            }
             if (termination.equals(log.findTermination(termination.getReservationId()))) {
                 log.append(LogRecord.newBuilder()
                                 .setTermination(termination.toBuilder()
                                         .setComplete(true)
                                         .setReplacedBy(replacementId)))
                         .markAwaited();
-                callsByReservationId
-                        .removeAll(termination.getReservationId())
-                        .forEach(call -> answerCall(termination.getReservationId(), call));
             }
+            AttemptRecord attemptRecord = log.findAttemptRecord(local);
+            if (attemptRecord != null && attemptRecord.getCreditPending() && attemptRecord.getAwaitsUpstreamRelease()) {
+                participant.continueRelease(local);
+            }
+            if (replacementId.isEmpty()) {
+                // An origin that has lost the reservation answers without a RELEASE.
+                onStalled();
+            }
+            callsByReservationId
+                    .removeAll(termination.getReservationId())
+                    .forEach(call -> answerCall(termination.getReservationId(), call));
         }
     }
 
@@ -125,7 +144,12 @@ public final class TerminationHandler {
     private final BrokerEnvironment environment;
     private final Participant participant;
     private final NoticeSender notices;
+
+    /** The last {@code Hold.decision.seq} before this leadership, and before its recovery. */
+    private final long inheritedHoldSeq;
+
     private final Sweep<Termination> sweep;
+    private final PresumedReleases presumedReleases;
     private final Map<ByteString, OwnRelease> ownReleases = new HashMap<>();
     private final SetMultimap<String, PendingCall<Termination>> callsByReservationId = LinkedHashMultimap.create();
     private final Map<String, WriteOff> writeOffsByNeighbourId = new HashMap<>();
@@ -142,12 +166,15 @@ public final class TerminationHandler {
         this.environment = environment;
         this.participant = participant;
         this.notices = notices;
+        this.inheritedHoldSeq = state.getNextDecisionSeq() - 1;
+        notices.setSettlementCheck(participant::isSettledWithoutUpstream);
         participant.setAbortedListener(local -> {
             OwnRelease release = ownReleases.remove(local.key());
             if (release != null) {
                 release.complete();
             }
         });
+        this.presumedReleases = new PresumedReleases(state.getDomainId(), reader, participant);
         this.sweep = new Sweep<>(reader, () -> TerminationHandler::readIncomplete, this::execute);
     }
 
@@ -156,12 +183,28 @@ public final class TerminationHandler {
         sweep.start();
     }
 
-    /** Ends the write-off of a neighbour that has returned, unless it is still under way. */
+    /** Ends the write-off of a neighbour that has returned, and sends it the releases that it has missed. */
     public void onNeighbourConnected(String neighbourId) {
         Termination order = log.findTermination(neighbourId);
-        if (order != null && order.getComplete() && order.hasDisruption()) {
-            log.append(LogRecord.newBuilder().setTermination(order.toBuilder().clearDisruption()));
+        if (order == null) {
+            return;
         }
+        if (order.hasDisruption() && !order.getReconnected()) {
+            appendOrder(limitOrder(order).setReconnected(true));
+        }
+        presumedReleases.startPass();
+    }
+
+    /** Keeps an order of format version 3 from covering later holds. */
+    private Termination.Builder limitOrder(Termination order) {
+        return order.hasMaxHoldSeq() ? order.toBuilder() : order.toBuilder().setMaxHoldSeq(inheritedHoldSeq);
+    }
+
+    private void appendOrder(Termination.Builder order) {
+        if (order.getComplete() && order.getReconnected()) {
+            order.clearDisruption();
+        }
+        log.append(LogRecord.newBuilder().setTermination(order));
     }
 
     public void terminate(String actor, String reservationId, String reason, PendingCall<Termination> call) {
@@ -202,10 +245,13 @@ public final class TerminationHandler {
 
     /** Ends everything that waits for {@code neighbourId} or crosses the border with it. A repetition joins it, or changes nothing. */
     public void writeOff(String actor, String neighbourId, String reason, PendingCall<WriteOffResult> call) {
+        long absenceMs = participant.getAbsenceMs(neighbourId);
         Termination order = Termination.newBuilder()
                 .setReservationId(neighbourId)
                 .setDisruption(createDisruption(reason).setWrittenOffDomain(neighbourId))
                 .setActor(actor)
+                .setMaxHoldSeq(state.getNextDecisionSeq() - 1)
+                .setAbsenceStartS((environment.getDomainTimeMs() - absenceMs) / 1000)
                 .build();
         if (neighbourId.equals(state.getDomainId())
                 || state.getConfig().getMessage().getDirectory().getDomainsList().stream()
@@ -213,10 +259,26 @@ public final class TerminationHandler {
             throw new InvalidInputException(
                     Reply.Kind.NOT_FOUND, "neighbour", "the directory has no other domain " + neighbourId);
         }
-        if (!writeOffsByNeighbourId.containsKey(neighbourId)) {
-            log.append(LogRecord.newBuilder().setTermination(order));
-            environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
+        if (participant.isConnected(neighbourId)) {
+            throw new InvalidInputException(
+                    Reply.Kind.CONFLICT,
+                    "neighbour",
+                    neighbourId + " is connected; terminate its reservations instead");
         }
+        if (absenceMs < MIN_ABSENCE_MS) {
+            reader.scheduler()
+                    .schedule(
+                            MIN_ABSENCE_MS - absenceMs,
+                            () -> call.runHandler(() -> writeOff(actor, neighbourId, reason, call)));
+            return;
+        }
+        Termination stored = log.findTermination(neighbourId);
+        if (stored != null && !stored.getComplete() && !stored.getReconnected()) {
+            startWriteOff(stored).addCall(call);
+            return;
+        }
+        appendOrder(order.toBuilder());
+        environment.logEvent("written_off", "", neighbourId + " by " + actor + ": " + reason);
         startWriteOff(order).addCall(call);
     }
 
@@ -259,14 +321,21 @@ public final class TerminationHandler {
         }
     }
 
-    private WriteOff startWriteOff(Termination order) {
-        return writeOffsByNeighbourId.computeIfAbsent(
-                order.getReservationId(),
-                neighbourId -> new WriteOff(order, reader, participant, notices, this, () -> {
-                    writeOffsByNeighbourId.remove(neighbourId);
-                    log.append(LogRecord.newBuilder()
-                            .setTermination(order.toBuilder().setComplete(true)));
-                }));
+    /** An earlier order of a neighbour that has returned meanwhile may still be running, and then finishes beside this one. */
+    private WriteOff startWriteOff(Termination stored) {
+        Termination order = limitOrder(stored).build();
+        String neighbourId = order.getReservationId();
+        WriteOff running = writeOffsByNeighbourId.get(neighbourId);
+        if (running == null || !running.executesOrder(order)) {
+            running = new WriteOff(order, reader, participant, notices, this, finished -> {
+                if (writeOffsByNeighbourId.remove(neighbourId, finished)) {
+                    appendOrder(Objects.requireNonNull(log.findTermination(neighbourId)).toBuilder()
+                            .setComplete(true));
+                }
+            });
+            writeOffsByNeighbourId.put(neighbourId, running);
+        }
+        return running;
     }
 
     private void awaitCompletion(String reservationId, PendingCall<Termination> call) {
@@ -279,9 +348,13 @@ public final class TerminationHandler {
 
     private void answerCall(String reservationId, PendingCall<Termination> call) {
         Termination termination = Objects.requireNonNull(log.findTermination(reservationId));
+        // The row stays incomplete, so that its notice reaches the origin if the neighbour returns.
+        boolean complete = termination.getComplete()
+                || participant.isSettledWithoutUpstream(parseAttempt(termination.getAttempt()));
         call.completeAfterBarrier(
                 termination.getReplacedBy().isEmpty()
-                        ? new Reply.Success<>(termination)
+                        ? new Reply.Success<>(
+                                termination.toBuilder().setComplete(complete).build())
                         : new Reply.Failure<>(
                                 Reply.Kind.NOT_FOUND,
                                 "reservation_id",

@@ -3,6 +3,7 @@ package io.bwbroker.core.disruption;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.signalling.Participant;
@@ -19,14 +20,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Ends everything from and toward one neighbour, in pages: the attempts in progress, then the allocations, then the pending credits. */
+/**
+ * Ends everything from and toward one neighbour that existed at the time of the order, in pages: the holds, then the allocations,
+ * then the pending credits. It finishes even if the neighbour returns.
+ */
 final class WriteOff {
     private final Termination order;
     private final StoreReader reader;
     private final Participant participant;
     private final NoticeSender notices;
     private final TerminationHandler terminations;
-    private final Runnable completionListener;
+    private final Consumer<WriteOff> completionListener;
     private final WriteOffResult.Builder result = WriteOffResult.newBuilder();
     private final Set<PendingCall<WriteOffResult>> calls = new LinkedHashSet<>();
 
@@ -37,7 +41,7 @@ final class WriteOff {
             Participant participant,
             NoticeSender notices,
             TerminationHandler terminations,
-            Runnable completionListener) {
+            Consumer<WriteOff> completionListener) {
         this.order = order;
         this.reader = reader;
         this.participant = participant;
@@ -57,15 +61,12 @@ final class WriteOff {
     private void endAttempts(Iterator<LocalAttempt> attempts) {
         for (int count = 0; count < Sweep.PAGE_SIZE && attempts.hasNext(); count++) {
             LocalAttempt local = attempts.next();
-            // The origin has no COMMITTED for it, so nothing of it counts as delivered.
-            Disruption disruption = order.getDisruption().toBuilder()
-                    .setStartS(Math.min(
-                            order.getDisruption().getStartS(), local.attempt().getStartS()))
-                    .build();
-            if (participant.findHold(local) == null) {
-                endAllocation(local, disruption, /* unacknowledged= */ true);
+            Hold hold = participant.findHold(local);
+            if (hold == null || !Borders.isCovered(hold, order)) {
                 continue;
             }
+            Disruption disruption = Disruptions.markUnconfirmed(
+                    order.getDisruption(), local.attempt().getStartS());
             result.setHoldCount(result.getHoldCount() + 1);
             if (local.isOrigin()) {
                 notices.relayNotice(local, disruption);
@@ -78,58 +79,77 @@ final class WriteOff {
         runAfterReplication(attempts.hasNext() ? () -> endAttempts(attempts) : this::endAllocations);
     }
 
-    /** Also ends those that a sibling's replacement has freed here, whose release the domains downstream still need. */
+    /**
+     * Also ends those that a sibling's replacement has freed here, whose release the domains downstream still need. And those that
+     * have ended during the absence, because the carrier on the neighbour's other side may have credited them.
+     */
     private void endAllocations() {
-        String neighbourId = order.getReservationId();
+        Termination scope = order;
         long timeS = order.getDisruption().getStartS();
+        long absenceStartS = order.hasAbsenceStartS() ? order.getAbsenceStartS() : timeS;
         runSweep(
                 (history, cursor) -> history.listAttemptRecords(
                         cursor,
-                        hold -> hold.getAllocation().getEndS() > timeS && Borders.crossesBorder(hold, neighbourId),
+                        hold -> hold.getAllocation().getEndS() > absenceStartS && Borders.isCovered(hold, scope),
                         Sweep.PAGE_SIZE),
                 attemptRecord -> endAllocation(
-                        parseAttempt(attemptRecord.getHold()), order.getDisruption(), /* unacknowledged= */ false),
+                        parseAttempt(attemptRecord.getHold()),
+                        attemptRecord.getHold().getAllocation().getEndS() > timeS
+                                ? order.getDisruption()
+                                : Disruptions.backdate(order.getDisruption(), absenceStartS)),
                 this::presumeCredits);
     }
 
-    /** The origin may still wait for an {@code unacknowledged} commit, even if this domain has released it. */
-    private void endAllocation(LocalAttempt local, Disruption disruption, boolean unacknowledged) {
+    private void endAllocation(LocalAttempt local, Disruption disruption) {
         AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
-        Termination earlier = reader.log().findTermination(local.getReservationId());
-        boolean started = earlier != null
-                && earlier.getAttempt().equals(local.key())
-                && earlier.getDisruption().getWrittenOffDomain().equals(order.getReservationId());
-        if (!started
+        if (!isTerminating(local)
                 && attemptRecord != null
                 && attemptRecord.hasHold()
-                && (unacknowledged || !attemptRecord.hasReleasedAtS())) {
-            result.setAllocationCount(result.getAllocationCount() + (attemptRecord.hasReleasedAtS() ? 0 : 1));
+                && !attemptRecord.hasReleasedAtS()) {
+            result.setAllocationCount(result.getAllocationCount() + 1);
             terminations.startTermination(order.getActor(), local, disruption);
         }
     }
 
     /** Completes the releases that wait for the neighbour, and takes over those that it was to repeat. */
     private void presumeCredits() {
-        Table table = Table.PENDING_CREDIT;
         runSweep(
-                (history, cursor) -> history.listPage(
-                        table,
-                        Hold.parser(),
-                        hold -> table.createKey(hold.getDecision().getSeq()),
-                        cursor,
-                        Sweep.PAGE_SIZE),
+                createHoldReader(Table.PENDING_CREDIT),
                 hold -> {
+                    if (!Borders.isCovered(hold, order)) {
+                        return;
+                    }
                     if (hold.getDownstreamDomain().equals(order.getReservationId())) {
-                        participant.presumeReleased(parseAttempt(hold));
-                    } else if (hold.getUpstreamDomain().equals(order.getReservationId())) {
+                        participant.continueRelease(parseAttempt(hold));
+                    } else if (!isTerminating(parseAttempt(hold))) {
                         terminations.startTermination(order.getActor(), parseAttempt(hold), order.getDisruption());
                     }
                 },
                 () -> {
                     result.setComplete(true);
-                    completionListener.run();
+                    completionListener.accept(this);
                     List.copyOf(calls).forEach(this::answerCall);
                 });
+    }
+
+    /** Returns whether a write-off of this neighbour is still terminating {@code local}. */
+    private boolean isTerminating(LocalAttempt local) {
+        Termination earlier = reader.log().findTermination(local.getReservationId());
+        return earlier != null
+                && !earlier.getComplete()
+                && earlier.getAttempt().equals(local.key())
+                && earlier.getDisruption().getWrittenOffDomain().equals(order.getReservationId());
+    }
+
+    /** {@code table} has holds by seq. */
+    static Sweep.PageReader<Hold> createHoldReader(Table table) {
+        return (history, cursor) -> history.listPage(
+                table, Hold.parser(), hold -> table.createKey(hold.getDecision().getSeq()), cursor, Sweep.PAGE_SIZE);
+    }
+
+    /** Returns whether this executes {@code stored}, the neighbour's present row. */
+    boolean executesOrder(Termination stored) {
+        return stored.getDisruption().equals(order.getDisruption()) && stored.getMaxHoldSeq() == order.getMaxHoldSeq();
     }
 
     private <T> void runSweep(Sweep.PageReader<T> pageReader, Consumer<T> visitor, Runnable next) {

@@ -1,9 +1,9 @@
 package io.bwbroker.core.origin;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.ledger.OutageList;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
@@ -11,15 +11,12 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Reservation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Records at the origin what a domain of the path reports about a reservation: an outage, its withdrawal, or a termination. */
 public final class DisruptionRecorder {
-    /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
-    private static final long MAX_BACKDATING_S = 86_400;
 
     private final DomainState state;
     private final LeaderLog log;
@@ -70,11 +67,15 @@ public final class DisruptionRecorder {
                 answer.accept("");
             } else if (Disruptions.isTermination(disruption)) {
                 new TerminationRecorder(coordinator)
-                        .recordTermination(local, reservation, boundStart(disruption), answer);
+                        .recordTermination(
+                                local,
+                                reservation,
+                                Disruptions.boundStart(disruption, clockGuard.getPastEndS()),
+                                answer);
             } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
                     && reservation.getPhase() != Reservation.Phase.COMMITTING
-                    && !shortensOutageOfReroute(key, reservation, disruption)) {
-                recordOutage(reservation, disruption);
+                    && !shortensOutageOfReroute(key, reservation, disruption)
+                    && recordOutage(reservation, disruption)) {
                 answer.accept("");
             }
         });
@@ -87,57 +88,39 @@ public final class DisruptionRecorder {
         return change != null
                 && change.getRequest().getReroute()
                 && reservation.getDisruptionsList().stream()
-                        .anyMatch(known -> isSameOutage(known, outage) && outage.getEndS() < known.getEndS());
+                        .anyMatch(
+                                known -> Disruptions.hasSameCause(known, outage) && outage.getEndS() < known.getEndS());
     }
 
-    private static boolean isSameOutage(Disruption a, Disruption b) {
-        return a.getDomain().equals(b.getDomain()) && a.getSerial() == b.getSerial();
+    /** Returns whether the request of {@code local} has no outcome yet. */
+    public boolean isPending(LocalAttempt local) {
+        return state.findOpenReservation(StoreKeys.createReservationKey(
+                        local.attempt().getCustomer(), local.attempt().getRequestId()))
+                != null;
     }
 
-    private void recordOutage(Reservation reservation, Disruption outage) {
-        List<Disruption> disruptions = new ArrayList<>(reservation.getDisruptionsList());
-        int index = Iterables.indexOf(disruptions, known -> isSameOutage(known, outage));
-        // An outage only ever shrinks, so the order of its notices does not matter.
-        boolean changed = index < 0
-                ? Disruptions.overlaps(outage, reservation.getStartS(), reservation.getEndS())
-                : outage.getEndS() < disruptions.get(index).getEndS();
-        if (!changed || reservation.getPhase() != Reservation.Phase.CONFIRMED) {
-            return;
+    /** Returns false if the notice must be repeated. */
+    private boolean recordOutage(Reservation reservation, Disruption outage) {
+        OutageList known =
+                new OutageList(reservation.getDisruptionsList(), reservation.getStartS(), reservation.getEndS());
+        boolean isNew = !known.containsOutage(outage);
+        if (reservation.getPhase() != Reservation.Phase.CONFIRMED) {
+            // The owner keeps a withdrawn outage until the answer, and so can still add it to the RELEASE.
+            return reservation.getPhase() != Reservation.Phase.RELEASING || !isNew;
         }
-
-        if (index >= 0) {
-            disruptions.set(
-                    index,
-                    disruptions.get(index).toBuilder().setEndS(outage.getEndS()).build());
-        } else {
-            disruptions.removeIf(known -> !Disruptions.overlaps(known, reservation.getStartS(), reservation.getEndS()));
-            disruptions.add(
-                    disruptions.size() < Disruptions.MAX_COUNT - 1
-                            ? boundStart(outage)
-                            : createHull(boundStart(outage), disruptions.removeLast()));
+        List<Disruption> disruptions = known.applyNotice(outage, clockGuard.getPastEndS());
+        if (disruptions == null || disruptions.equals(known.outages())) {
+            return disruptions != null;
         }
         Reservation impaired = reservation.toBuilder()
                 .clearDisruptions()
                 .addAllDisruptions(disruptions)
                 .build();
         Feeds feeds = coordinator.getFeeds();
-        log.append(feeds.createOutageRecord(impaired, outage, index < 0));
-        if (index < 0) {
+        log.append(feeds.createOutageRecord(impaired, outage, isNew));
+        if (isNew) {
             rerouter.startReroute(feeds.getFeed(impaired));
         }
-    }
-
-    private Disruption boundStart(Disruption disruption) {
-        return disruption.toBuilder()
-                .setStartS(Math.max(disruption.getStartS(), clockGuard.getPastEndS() - MAX_BACKDATING_S))
-                .build();
-    }
-
-    /** Errs in the customer's favour. */
-    private static Disruption createHull(Disruption later, Disruption earlier) {
-        return later.toBuilder()
-                .setStartS(Math.min(later.getStartS(), earlier.getStartS()))
-                .setEndS(Math.max(later.getEndS(), earlier.getEndS()))
-                .build();
+        return true;
     }
 }

@@ -4,22 +4,20 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
-import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a {@code RELEASING} reservation to {@code RELEASED}. Listeners are notified then, and also when it stalls. */
@@ -179,11 +177,10 @@ final class Release extends Operation {
     /** Sets each hop's credit from the release times in the origin's {@code attemptRecord}. */
     static Reservation.Builder addCredits(Reservation reservation, AttemptRecord attemptRecord) {
         Reservation.Builder credited = reservation.toBuilder();
-        Set<Disruption> disruptions = new LinkedHashSet<>(attemptRecord.getDisruptionsList());
-        if (disruptions.size() > reservation.getDisruptionsCount()) {
-            // A recovery has returned them with the release.
-            credited.clearDisruptions().addAllDisruptions(disruptions);
-        }
+        // RELEASED or a recovery may have brought further ones.
+        credited.clearDisruptions()
+                .addAllDisruptions(
+                        Disruptions.merge(reservation.getDisruptionsList(), attemptRecord.getDisruptionsList()));
         long[] refundsMicros = Billing.computeRefundsMicros(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {
             credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);

@@ -3,6 +3,7 @@ package io.bwbroker.core.origin;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
@@ -38,7 +39,12 @@ record TerminationRecorder(Coordinator coordinator) {
         boolean ends = reservation.getPhase() == Reservation.Phase.COMMITTING
                 || (termination.getDomain().equals(local.getDomain())
                         && coordinator.getParticipant().findHold(local) != null);
-        if (member != null && ends && !termination.getWrittenOffDomain().isEmpty()) {
+        // A domain that had written off its upstream neighbour has kept the price of the time until then, and answers
+        // COMMIT.
+        boolean mayCommit = !Disruptions.isDownstreamWriteOff(termination, local.attempt())
+                && !termination.getUnconfirmed()
+                && termination.getStartS() > reservation.getStartS();
+        if (member != null && ends && Disruptions.isWriteOff(termination) && !mayCommit) {
             member.getTransaction().writeOff(member, termination);
         }
     }

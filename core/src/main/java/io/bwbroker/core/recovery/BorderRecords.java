@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
@@ -37,7 +38,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                     .setMac(signer.computeMac(hold, attemptRecord.getDownstreamOffersList())));
             if (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()) {
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
-                        .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList());
+                        .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
+                        .addAllDisruptions(attemptRecord.getDisruptionsList());
             }
         } else if (!hold.getContext().getReplacedAttempt().isEmpty()) {
             record.setContext(hold.getContext());
@@ -116,19 +118,33 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 extraCreditsMicros = release.getExtraCreditsMicrosList();
             }
         }
-        // The downstream domains state their own times, as in RELEASED.
+        // The downstream domains state their own times and disruptions, as in RELEASED.
         if (fromDownstream
                 && timesS.size() == 1
                 && record.getReleaseTimesSCount() == downstreamOffers.size()
                 && record.getReleaseTimesSList().stream().allMatch(SignalValidator::isValidTime)
+                && record.getDisruptionsList().stream().allMatch(SignalValidator::isValidDisruption)
                 && SignalValidator.areValidCredits(record.getExtraCreditsMicrosList(), downstreamOffers.size())) {
             timesS.addAll(record.getReleaseTimesSList());
-            extraCreditsMicros = Billing.addDownstreamCredits(
-                            AttemptRecord.newBuilder()
-                                    .addAllExtraCreditsMicros(extraCreditsMicros)
-                                    .build(),
-                            record.getExtraCreditsMicrosList())
+            AttemptRecord released = Billing.mergeDisruptions(
+                    AttemptRecord.newBuilder()
+                            .setHold(Hold.newBuilder()
+                                    .setAllocation(local.createAllocation())
+                                    .setOffer(receipt.getOffer()))
+                            .setReleasedAtS(timesS.getFirst())
+                            .addAllExtraCreditsMicros(extraCreditsMicros)
+                            .addAllDisruptions(ownRelease.getDisruptionsList())
+                            .build(),
+                    Disruptions.filterReported(
+                            record.getDisruptionsList(), local.attempt(), local.isOrigin() ? timesS.getFirst() : 0));
+            extraCreditsMicros = Billing.addDownstreamCredits(released, record.getExtraCreditsMicrosList())
                     .getExtraCreditsMicrosList();
+            if (local.isOrigin()) {
+                ownRelease = ownRelease.toBuilder()
+                        .clearDisruptions()
+                        .addAllDisruptions(released.getDisruptionsList())
+                        .build();
+            }
         }
         return new VerifiedRecord(
                 local,

@@ -28,7 +28,8 @@ record CommitHandler(
         SignalSender sender,
         OfferSigner signer,
         CommitReceipts commitReceipts,
-        ReleaseHandler releases) {
+        ReleaseHandler releases,
+        WrittenOffCommits writtenOff) {
     /** {@code offers} starts with this domain's own. The price is that of the hold, whatever {@code offers} says of it. */
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
         Participation participation = participations.find(local.getAttemptKey());
@@ -46,7 +47,9 @@ record CommitHandler(
                     null,
                     false);
         }
-        forwardCommit(local);
+        if (!forwardCommit(local)) {
+            writtenOff.interceptCommit(local);
+        }
     }
 
     /** Appends the origin's commit. {@code offers} starts with its own. */
@@ -71,6 +74,7 @@ record CommitHandler(
             releases.releaseIfUntracked(participation.hold.toHold());
         }
         participation.receipts = receipts;
+        participation.newlyCommitted = true;
         participation.downstreamOffers = downstreamOffers;
         participation.revocable = false;
         participation.lastActivityMs = environment.getMonotonicMs();
@@ -103,6 +107,11 @@ record CommitHandler(
         if (participation == null) {
             return false;
         }
+        if (!participation.newlyCommitted && writtenOff.interceptCommit(local)) {
+            participations.remove(local);
+            return true;
+        }
+        participation.newlyCommitted = false;
         participation.lastActivityMs = environment.getMonotonicMs();
         if (local.isLast()) {
             onCommitted(local);

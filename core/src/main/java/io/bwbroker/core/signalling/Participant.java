@@ -9,6 +9,8 @@ import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DecisionFactory;
 import io.bwbroker.core.state.DomainState;
@@ -16,6 +18,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.NeighbourBudget;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
@@ -50,6 +53,7 @@ public final class Participant implements NeighbourListener {
     private final NeighbourBudget prefetchBudget = new NeighbourBudget(NeighbourBudget.MAX_SIGNAL_BYTES);
 
     private Consumer<LocalAttempt> abortedListener = _ -> {};
+    private Consumer<LocalAttempt> releasedListener = _ -> {};
     private int pendingPrefetchCount;
 
     /** Takes over the holds in the state. */
@@ -82,7 +86,16 @@ public final class Participant implements NeighbourListener {
                 participations, log, decisions, scheduler, admitter, sender, signer, refusals, receipts, releases);
         votes = new VoteCollector(participations, log, holds, refusals);
 
-        commits = new CommitHandler(participations, log, clockGuard, environment, sender, signer, receipts, releases);
+        commits = new CommitHandler(
+                participations,
+                log,
+                clockGuard,
+                environment,
+                sender,
+                signer,
+                receipts,
+                releases,
+                new WrittenOffCommits(log, sender));
         probes = new ProbeHandler(log, decisions, admitter, sender, refusals);
         stalls = new StallMonitor(participations, sender, scheduler, environment);
         for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
@@ -134,12 +147,21 @@ public final class Participant implements NeighbourListener {
 
     /** Starts or repeats the release of the {@code RELEASING} reservation in {@code record}, which becomes the release record. */
     public void release(LocalAttempt local, LogRecord.Builder record) {
-        releases.onRelease(
-                local,
-                record.getReservation().getReleasedAtS(),
-                List.of(),
-                record.getReservation().getDisruptionsList(),
-                record);
+        Reservation releasing = record.getReservation();
+        Signal.Builder signal = Disruptions.addDisruptions(Signal.newBuilder(), releasing.getDisruptionsList())
+                .setReleasedAtS(releasing.getReleasedAtS());
+        Reservation replacement = releasing.getReplacedBy().isEmpty()
+                ? Reservation.getDefaultInstance()
+                : reader.log()
+                        .findReservation(
+                                StoreKeys.createReservationKey(releasing.getCustomer(), releasing.getReplacedBy()));
+        // A recovery may not have returned the replacement yet.
+        if (replacement != null
+                && (releasing.getReplacedBy().isEmpty()
+                        || !replacement.getAttempt().isEmpty())) {
+            signal.setReplacementAttempt(replacement.getAttempt());
+        }
+        releases.onRelease(local, signal.build(), record);
         holds.scheduleQueueCheck();
     }
 
@@ -149,9 +171,30 @@ public final class Participant implements NeighbourListener {
         holds.scheduleQueueCheck();
     }
 
-    /** Writes a pending credit as if the downstream domains had released at this domain's time. */
-    public void presumeReleased(LocalAttempt local) {
-        releases.onReleased(local, Signal.getDefaultInstance());
+    /** Sends the {@code RELEASE} of a released attempt again, or presumes its answer if the next domain is written off. */
+    public void continueRelease(LocalAttempt local) {
+        releases.continueRelease(local, Objects.requireNonNull(reader.log().findAttemptRecord(local)));
+    }
+
+    /** Returns whether the upstream neighbour is written off, and this domain and all that follow it have written their credits. */
+    public boolean isSettledWithoutUpstream(LocalAttempt local) {
+        AttemptRecord attemptRecord =
+                sender.isWrittenOff(local.getUpstreamDomain()) ? reader.log().findAttemptRecord(local) : null;
+        return attemptRecord != null && attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending();
+    }
+
+    public boolean isConnected(String neighbourId) {
+        return sender.isConnected(neighbourId);
+    }
+
+    /** As {@link SignalSender#getAbsenceMs}. */
+    public long getAbsenceMs(String neighbourId) {
+        return sender.getAbsenceMs(neighbourId);
+    }
+
+    /** {@code listener} receives each attempt whose {@code RELEASE} the next domain has answered. */
+    public void setReleasedListener(Consumer<LocalAttempt> listener) {
+        releasedListener = listener;
     }
 
     /** Returns the attempts across the border with {@code neighbourId} that are held, or committed and not yet acknowledged. */
@@ -318,7 +361,9 @@ public final class Participant implements NeighbourListener {
                 }
             }
             case ABORTED -> {
-                if (signal.getDisruptions(0).getDomain().equals(domainId)) {
+                if (releases.onAborted(local, signal.getDisruptions(0))) {
+                    releasedListener.accept(local);
+                } else if (signal.getDisruptions(0).getDomain().equals(domainId)) {
                     abortedListener.accept(local);
                 } else {
                     sender.sendUpstream(local, signal);
@@ -330,16 +375,11 @@ public final class Participant implements NeighbourListener {
                 holds.scheduleQueueCheck();
             }
             case COMMITTED -> commits.onCommitted(local);
-            case RELEASE -> {
-                releases.onRelease(
-                        local,
-                        signal.getReleasedAtS(),
-                        signal.getReceiptsList(),
-                        signal.getDisruptionsList(),
-                        LogRecord.newBuilder());
-                holds.scheduleQueueCheck();
+            case RELEASE -> onRelease(local, signal);
+            case RELEASED -> {
+                releases.onReleased(local, signal);
+                releasedListener.accept(local);
             }
-            case RELEASED -> releases.onReleased(local, signal);
             case SUPERSEDE -> {
                 releases.onSupersede(local);
                 holds.scheduleQueueCheck();
@@ -362,10 +402,25 @@ public final class Participant implements NeighbourListener {
         stalls.ensureScheduled();
     }
 
-    /** An upstream domain has written its hold off. It may have forwarded {@code COMMIT} before a failover lost its own record. */
+    /** No {@code COMMIT} follows a write-off, so its {@code RELEASE} aborts an attempt that this domain has not committed. */
+    private void onRelease(LocalAttempt local, Signal signal) {
+        Disruption writeOff = WrittenOffCommits.findWriteOff(signal.getDisruptionsList());
+        if (writeOff != null && isHeldOrAborted(local)) {
+            onWrittenOff(local, writeOff);
+        }
+        releases.onRelease(local, signal, LogRecord.newBuilder());
+        holds.scheduleQueueCheck();
+    }
+
+    private boolean isHeldOrAborted(LocalAttempt local) {
+        AttemptRecord attemptRecord = reader.log().findAttemptRecord(local);
+        return attemptRecord == null ? findHold(local) != null : !attemptRecord.hasHold();
+    }
+
+    /** An upstream domain has written the attempt off. This one may have forwarded {@code COMMIT} before a failover lost its own record. */
     private void onWrittenOff(LocalAttempt local, Disruption writeOff) {
         if (findHold(local) != null) {
-            holds.dropAttempt(local);
+            writeOffHold(local);
         }
         terminate(local, writeOff);
         releases.answerIfAborted(local, writeOff);
@@ -373,6 +428,13 @@ public final class Participant implements NeighbourListener {
 
     /** Rule 2: only the origin may presume an abort, and only for an attempt that it can no longer decide. */
     private void onInquire(LocalAttempt local) {
+        AttemptRecord attemptRecord = findHold(local) == null ? reader.log().findAttemptRecord(local) : null;
+        Disruption writeOff =
+                attemptRecord == null ? null : WrittenOffCommits.findWriteOff(attemptRecord.getDisruptionsList());
+        if (writeOff != null) {
+            releases.sendAbort(local, writeOff);
+            return;
+        }
         if (commits.forwardCommit(local) || holds.abortIfWrittenOff(local)) {
             return;
         }
@@ -388,7 +450,8 @@ public final class Participant implements NeighbourListener {
 
     private static boolean needsAttemptRecord(Signal.Type type) {
         return switch (type) {
-            case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, INQUIRE, RELEASE, RELEASED, SUPERSEDE, SUPERSEDED -> true;
+            case HOLD, RECOVER, COMMIT, COMMITTED, ABORT, ABORTED, INQUIRE, RELEASE, RELEASED, SUPERSEDE, SUPERSEDED ->
+                true;
             default -> false;
         };
     }

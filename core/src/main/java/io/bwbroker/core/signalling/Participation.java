@@ -18,6 +18,9 @@ final class Participation {
     /** The entry with this domain's latest record for the attempt. */
     PendingEntry entry;
 
+    /** From the commit record until its {@code COMMIT} is first forwarded, so that no write-off can have come between them. */
+    boolean newlyCommitted;
+
     /** The last {@code HELD} from this leader. */
     @Nullable
     Vote vote;

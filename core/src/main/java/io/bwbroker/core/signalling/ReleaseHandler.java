@@ -13,29 +13,31 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, at a time that this domain's own
- * clock bounds. {@code RELEASED} brings the times of the downstream domains, so both sides of a border write the same credit.
+ * The release of a committed attempt in one domain. {@code RELEASE} frees the allocation, and collects the disruptions of the path.
+ * {@code RELEASED} returns them with the times of the downstream domains, so that every domain credits from the same facts, and
+ * both sides of a border write the same amount.
  */
 record ReleaseHandler(
         DomainState state,
@@ -45,12 +47,7 @@ record ReleaseHandler(
         SignalSender sender,
         ReceiptSealer sealer) {
     /** At the origin, {@code record} carries the new value of the reservation. */
-    void onRelease(
-            LocalAttempt local,
-            long claimedTimeS,
-            List<ByteString> receipts,
-            List<Disruption> disruptions,
-            LogRecord.Builder record) {
+    void onRelease(LocalAttempt local, Signal signal, LogRecord.Builder record) {
         AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
         if (attemptRecord == null) {
             return;
@@ -60,21 +57,83 @@ record ReleaseHandler(
             return;
         }
         if (attemptRecord.hasReleasedAtS()) {
-            attemptRecord = storeLateReceipts(attemptRecord, receipts, disruptions);
-        } else {
-            Hold replacement = findCommittedReplacement(attemptRecord.getHold());
-            attemptRecord = freeAllocation(
-                    local,
-                    attemptRecord.toBuilder().addAllDisruptions(disruptions).build(),
-                    claimedTimeS,
-                    receipts,
-                    replacement,
-                    record);
+            continueRelease(local, storeLateRelease(local, attemptRecord, signal));
+            return;
         }
-        continueRelease(local, attemptRecord, disruptions);
+        Hold hold = attemptRecord.getHold();
+        Hold replacement = signal.hasReplacementAttempt()
+                ? findNamedReplacement(hold, signal.getReplacementAttempt())
+                : findCommittedReplacement(hold);
+        AttemptRecord.Builder released =
+                attemptRecord.toBuilder().setReleasedAtS(selectReleaseTimeS(local, hold, signal, replacement));
+        if (signal.hasReplacementAttempt()) {
+            released.setReplacementAttempt(signal.getReplacementAttempt());
+        }
+        List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, replacement == null);
+        continueRelease(
+                local, freeAllocation(local, released, disruptions, signal.getReceiptsList(), replacement, record));
     }
 
-    /** Returns the latest committed hold that replaces {@code old}. The origin releases {@code old} once it has confirmed that. */
+    /** The time of a takeover is also the start of a charge, and that of a write-off is in the upstream ledgers, so no delay changes them. */
+    private long selectReleaseTimeS(LocalAttempt local, Hold hold, Signal signal, @Nullable Hold replacement) {
+        long claimedS = signal.getReleasedAtS();
+        long boundedS = clockGuard.boundEventTimeS(claimedS);
+        boolean fixed = !signal.getReplacementAttempt().isEmpty()
+                || (replacement != null && replacement.getBillingTimeS() == claimedS)
+                || signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff);
+        if (local.isOrigin()
+                || boundedS == claimedS
+                || (fixed && claimedS >= hold.getBillingTimeS() && claimedS < boundedS)) {
+            return claimedS;
+        }
+        environment.logEvent(
+                "release_time_replaced",
+                local.getReservationId(),
+                "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedS - boundedS) + " s");
+        return boundedS;
+    }
+
+    /** Returns the disruptions of {@code signal}, and those of this domain whose notices it may have overtaken. */
+    private List<Disruption> collectDisruptions(
+            LocalAttempt local, AttemptRecord released, Signal signal, boolean terminable) {
+        List<Disruption> disruptions = new ArrayList<>(Disruptions.listDisruptions(signal));
+        if (!signal.hasReplacementAttempt() && disruptions.stream().anyMatch(Disruptions::isTermination)) {
+            disruptions.addAll(released.getOutageCopiesList());
+        }
+        Allocation allocation = released.getHold().getAllocation();
+        for (Outage outage : state.getConfig().getMessage().getOutagesList()) {
+            if (outage.getDeclaredAtS() <= released.getReleasedAtS() && Disruptions.isAffected(allocation, outage)) {
+                Disruption own = Disruptions.boundStart(
+                        Disruptions.createDisruption(local.getDomain(), outage),
+                        outage.getDeclaredAtS() > 0 ? outage.getDeclaredAtS() : released.getReleasedAtS());
+                if (Disruptions.overlaps(own, allocation.getStartS(), allocation.getEndS())) {
+                    disruptions.add(own);
+                }
+            }
+        }
+        // A replacement that the origin has confirmed precedes the termination.
+        Termination termination = !terminable || !signal.getReplacementAttempt().isEmpty()
+                ? null
+                : log.findTermination(local.getReservationId());
+        if (termination != null && termination.getAttempt().equals(local.key())) {
+            disruptions.add(termination.getDisruption());
+        }
+        return disruptions;
+    }
+
+    /** Returns the hold of {@code attempt} if this domain has committed it as the replacement of {@code old}, or else null. */
+    private @Nullable Hold findNamedReplacement(Hold old, ByteString attempt) {
+        AttemptRecord named = attempt.isEmpty() || LocalAttempt.parse(attempt, state.getDomainId()) == null
+                ? null
+                : log.findAttemptRecord(attempt);
+        return named != null
+                        && named.getHold().hasReplacement()
+                        && named.getHold().getContext().getReplacedAttempt().equals(old.getAttempt())
+                ? named.getHold()
+                : null;
+    }
+
+    /** Returns the latest committed hold that replaces {@code old}, for a {@code RELEASE} from an earlier release, which names none. */
     private @Nullable Hold findCommittedReplacement(Hold old) {
         long seq = old.getDecision().getSeq();
         return state.getOverlaps().listByAllocation(seq).reversed().stream()
@@ -136,7 +195,9 @@ record ReleaseHandler(
     /** Sends {@code ABORTED} unless a downstream domain must still answer. */
     void answerIfAborted(LocalAttempt local, Disruption writeOff) {
         AttemptRecord attemptRecord = log.findAttemptRecord(local);
-        if ((attemptRecord != null && attemptRecord.hasHold()) ? !attemptRecord.getCreditPending() : local.isLast()) {
+        if ((attemptRecord != null && attemptRecord.hasHold())
+                ? !attemptRecord.getCreditPending()
+                : local.isLast() || sender.isWrittenOff(local.getDownstreamDomain())) {
             log.getOpenEntry()
                     .runWhenDurable(() -> sender.sendUpstream(
                             local,
@@ -150,43 +211,89 @@ record ReleaseHandler(
     void terminate(LocalAttempt local, Disruption termination) {
         AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
         if (attemptRecord == null || !attemptRecord.hasHold()) {
-            log.runWhenAllDurable(() -> sender.sendDownstream(
-                    local, createSignal(Signal.Type.ABORT, local).addDisruptions(termination)));
+            sendAbort(local, termination);
             return;
         }
         if (!attemptRecord.hasReleasedAtS()) {
-            attemptRecord = freeAllocation(
-                    local,
-                    attemptRecord.toBuilder()
-                            .addDisruptions(termination)
-                            .setAwaitsUpstreamRelease(true)
-                            .build(),
-                    termination.getStartS(),
-                    List.of(),
-                    null,
-                    LogRecord.newBuilder());
+            AttemptRecord.Builder released = attemptRecord.toBuilder()
+                    .setReleasedAtS(clockGuard.boundEventTimeS(termination.getStartS()))
+                    .setAwaitsUpstreamRelease(true);
+            Signal signal = Signal.newBuilder().addDisruptions(termination).build();
+            List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, /* terminable= */ true);
+            attemptRecord = freeAllocation(local, released, disruptions, List.of(), null, LogRecord.newBuilder());
+        } else if (attemptRecord.getCreditPending() && Disruptions.isWriteOff(termination)) {
+            attemptRecord = storeIfChanged(attemptRecord, addWriteOff(attemptRecord, termination));
         }
-        continueRelease(local, attemptRecord, List.of());
+        continueRelease(local, attemptRecord);
     }
 
-    private void continueRelease(LocalAttempt local, AttemptRecord attemptRecord, List<Disruption> disruptions) {
-        boolean writtenOff = sender.isWrittenOff(local.getDownstreamDomain());
-        if (!attemptRecord.getCreditPending() || writtenOff) {
-            onReleased(local, Signal.getDefaultInstance());
-        }
-        if (!local.isLast() && !writtenOff) {
-            sender.reportIfUnreachable(local);
-            sender.sendDownstreamOnceDurableAtOrigin(
+    /** Ends the holds downstream. A domain that has committed after all credits its whole price. */
+    void sendAbort(LocalAttempt local, Disruption writeOff) {
+        log.runWhenAllDurable(() -> sender.sendDownstream(
+                local,
+                createSignal(Signal.Type.ABORT, local)
+                        .addDisruptions(Disruptions.markUnconfirmed(
+                                writeOff, local.attempt().getStartS()))));
+    }
+
+    /** Neither side of a dead carrier knows whether the other has seen the release, so both credit it as a termination. */
+    private static AttemptRecord addWriteOff(AttemptRecord pending, Disruption writeOff) {
+        List<Disruption> disruptions = new ArrayList<>(pending.getOutageCopiesList());
+        boolean ended = pending.getHold().getAllocation().getEndS() <= writeOff.getStartS();
+        disruptions.add(ended ? Disruptions.backdate(writeOff, pending.getReleasedAtS()) : writeOff);
+        return Billing.mergeDisruptions(pending, disruptions);
+    }
+
+    /** Writes the credit if no answer is to come, and repeats {@code RELEASE} unless the next domain is written off. */
+    void continueRelease(LocalAttempt local, AttemptRecord attemptRecord) {
+        Disruption writeOff = sender.findWriteOff(local.getDownstreamDomain(), attemptRecord.getHold());
+        if (!attemptRecord.getCreditPending()) {
+            sendReleased(local, attemptRecord);
+        } else if (awaitsOutcome(local, attemptRecord, writeOff != null)) {
+            return;
+        } else if (writeOff != null) {
+            presumeCredits(
                     local,
-                    createSignal(Signal.Type.RELEASE, local)
-                            .setReleasedAtS(attemptRecord.getReleasedAtS())
-                            // The origin may have learnt of an outage after a replacement had been held.
-                            .addAllDisruptions(
-                                    Stream.concat(attemptRecord.getDisruptionsList().stream(), disruptions.stream())
-                                            .distinct()
-                                            .limit(Disruptions.MAX_COUNT)
-                                            .toList())
-                            .addAllReceipts(attemptRecord.getReleaseReceiptsList()));
+                    addWriteOff(attemptRecord, writeOff).toBuilder()
+                            .setReleasePresumed(true)
+                            .build());
+        } else if (local.isLast()) {
+            appendCredit(local, attemptRecord, Signal.getDefaultInstance());
+        }
+        if (!local.isLast() && writeOff == null) {
+            sender.reportIfUnreachable(local);
+            sendRelease(local, attemptRecord);
+        }
+    }
+
+    /** Only the origin knows whether a request behind a written-off neighbour ends with 410, and so whether its credit is the whole price. */
+    private boolean awaitsOutcome(LocalAttempt local, AttemptRecord pending, boolean writtenOff) {
+        if (!pending.getAwaitsUpstreamRelease()
+                || sender.findWriteOff(local.getUpstreamDomain(), pending.getHold()) != null
+                || pending.getDisruptionsList().stream().anyMatch(Disruption::getUnconfirmed)) {
+            return false;
+        }
+        Termination termination = log.findTermination(local.getReservationId());
+        return termination != null
+                && !termination.getComplete()
+                && termination.getAttempt().equals(local.key())
+                && (writtenOff || Disruptions.isDownstreamWriteOff(termination.getDisruption(), local.attempt()));
+    }
+
+    private void sendRelease(LocalAttempt local, AttemptRecord released) {
+        Signal.Builder signal = Disruptions.addDisruptions(
+                        createSignal(Signal.Type.RELEASE, local), released.getDisruptionsList())
+                .setReleasedAtS(released.getReleasedAtS())
+                .addAllReceipts(released.getReleaseReceiptsList());
+        if (released.hasReplacementAttempt()) {
+            signal.setReplacementAttempt(released.getReplacementAttempt());
+        }
+        // No other domain may credit a disruption that a failover of this one can lose.
+        if (released.getDisruptionsList().stream()
+                .anyMatch(known -> known.getDomain().equals(local.getDomain()))) {
+            log.runWhenAllDurable(() -> sender.sendDownstream(local, signal));
+        } else {
+            sender.sendDownstreamOnceDurableAtOrigin(local, signal);
         }
     }
 
@@ -217,166 +324,216 @@ record ReleaseHandler(
         }
     }
 
-    /** The origin's {@code RELEASE} follows for the credits. */
+    /** The credit waits for the origin's {@code RELEASE}, which may bring further disruptions. */
     private void releaseReplacedAttemptRecord(Hold hold) {
         LocalAttempt old = LocalAttempt.parseStored(hold.getContext().getReplacedAttempt(), state.getDomainId());
         AttemptRecord attemptRecord = log.findAttemptRecord(old.key());
         // A recovery may not have returned the attempt record yet.
         if (attemptRecord != null && attemptRecord.hasHold() && !attemptRecord.hasReleasedAtS()) {
+            AttemptRecord.Builder released = attemptRecord.toBuilder()
+                    .setReleasedAtS(hold.getBillingTimeS())
+                    .setReplacementAttempt(hold.getAttempt())
+                    .setCreditPending(true);
             freeAllocation(
-                    old,
-                    attemptRecord.toBuilder()
-                            .addAllDisruptions(hold.getContext().getDisruptionsList())
-                            .build(),
-                    hold.getBillingTimeS(),
-                    List.of(),
-                    hold,
-                    LogRecord.newBuilder());
+                    old, released, hold.getContext().getDisruptionsList(), List.of(), hold, LogRecord.newBuilder());
         }
     }
 
-    /** Rule 3: relayed only with this domain's own durable credit. An empty {@code signal} stands for the answer of a written-off neighbour. */
+    /** Rule 3: relayed only with this domain's own durable credit. */
     void onReleased(LocalAttempt local, Signal signal) {
         AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
         if (attemptRecord == null || !attemptRecord.hasReleasedAtS()) {
             return;
         }
         if (attemptRecord.getCreditPending()) {
-            long releasedAtS = attemptRecord.getReleasedAtS();
-            List<Long> downstreamTimesS = signal.getReleaseTimesSList();
-            boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == releasedAtS);
-            List<Long> extraCreditsMicros = signal.getType() == Signal.Type.RELEASED
-                    ? signal.getExtraCreditsMicrosList()
-                    : Billing.addDisruptionCredits(
-                                    attemptRecord.toBuilder()
-                                            .clearExtraCreditsMicros()
-                                            .build(),
-                                    attemptRecord.getDownstreamOffersList(),
-                                    releasedAtS)
-                            .getExtraCreditsMicrosList();
-            attemptRecord = Billing.addDownstreamCredits(attemptRecord, extraCreditsMicros)
-                    .clearCreditPending()
-                    .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
-                    .build();
-            Set<ByteString> allReceipts = new LinkedHashSet<>(attemptRecord.getReleaseReceiptsList());
-            allReceipts.addAll(ReceiptSealer.limitSize(signal.getReceiptsList()));
-            allReceipts.add(sealer.sealRelease(
-                    local.key(),
-                    ReleaseReceipt.newBuilder()
-                            .addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
-                            .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
-                            .build()));
-            attemptRecord = attemptRecord.toBuilder()
-                    .clearReleaseReceipts()
-                    .addAllReleaseReceipts(allReceipts)
-                    .build();
-            log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, attemptRecord)));
+            List<Disruption> reported = Disruptions.filterReported(
+                    Disruptions.listDisruptions(signal),
+                    local.attempt(),
+                    local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
+            appendCredit(local, Billing.mergeDisruptions(attemptRecord, reported), signal);
+        } else {
+            sendReleased(local, clearPresumption(attemptRecord, signal.getReceiptsList()));
         }
-        if (attemptRecord.getAwaitsUpstreamRelease()) {
-            return;
-        }
-        Signal released = createSignal(Signal.Type.RELEASED, local)
-                .addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
-                .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
-                .addAllReceipts(attemptRecord.getReleaseReceiptsList())
-                .build();
-        log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
     }
 
-    /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from their receipts. */
-    private AttemptRecord storeLateReceipts(
-            AttemptRecord attemptRecord, List<ByteString> receipts, List<Disruption> disruptions) {
-        List<ByteString> allReceipts = ReceiptSealer.limitSize(
-                Stream.concat(attemptRecord.getReleaseReceiptsList().stream(), receipts.stream())
-                        .distinct()
-                        .toList());
-        AttemptRecord.Builder builder = attemptRecord.toBuilder().clearAwaitsUpstreamRelease();
-        allReceipts.stream().skip(attemptRecord.getReleaseReceiptsCount()).forEach(builder::addReleaseReceipts);
-        AttemptRecord updated = builder.build();
-        List<Disruption> writeOffs = disruptions.stream()
-                .filter(disruption -> !disruption.getWrittenOffDomain().isEmpty()
-                        && !attemptRecord.getDisruptionsList().contains(disruption))
-                .toList();
-        if (attemptRecord.getCreditPending()
-                && !writeOffs.isEmpty()
-                && attemptRecord.getDisruptionsCount() < Disruptions.MAX_COUNT) {
-            // The origin dates the write-off of an unconfirmed request back to its start.
-            updated = Billing.addDisruptionCredits(
-                    builder.addDisruptions(writeOffs.getFirst()).build(),
-                    List.of(attemptRecord.getHold().getOffer()),
-                    attemptRecord.getReleasedAtS());
+    /** The domains downstream charge nothing for {@code local}. Returns false unless this domain has released it. */
+    boolean onAborted(LocalAttempt local, Disruption writeOff) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local.key());
+        if (attemptRecord == null || !attemptRecord.hasReleasedAtS()) {
+            return false;
         }
-        if (updated.equals(attemptRecord)) {
-            return attemptRecord;
+        if (!attemptRecord.getCreditPending()) {
+            clearPresumption(attemptRecord, List.of());
+        } else if (attemptRecord.getDisruptionsList().stream()
+                .anyMatch(known -> Disruptions.isWriteOff(known) && Disruptions.hasSameCause(known, writeOff))) {
+            presumeCredits(
+                    local,
+                    addWriteOff(
+                            attemptRecord,
+                            Disruptions.markUnconfirmed(
+                                    writeOff, local.attempt().getStartS())));
         }
-        log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
+        return true;
+    }
+
+    /** The credit stays as it was presumed. The neighbour needs {@code receipts} to recover its own. */
+    private AttemptRecord clearPresumption(AttemptRecord credited, List<ByteString> receipts) {
+        if (!credited.getReleasePresumed()) {
+            return credited;
+        }
+        AttemptRecord answered =
+                addReceipts(credited, receipts).clearReleasePresumed().build();
+        log.append(LogRecord.newBuilder().setUpdatedAttemptRecord(answered));
+        return answered;
+    }
+
+    /** Writes the credit that the downstream offers imply. */
+    private void presumeCredits(LocalAttempt local, AttemptRecord pending) {
+        AttemptRecord downstream = Billing.addDisruptionCredits(
+                pending.toBuilder().clearExtraCreditsMicros().build(),
+                pending.getDownstreamOffersList(),
+                pending.getReleasedAtS());
+        appendCredit(
+                local,
+                pending,
+                Signal.newBuilder()
+                        .addAllExtraCreditsMicros(downstream.getExtraCreditsMicrosList())
+                        .build());
+    }
+
+    /** {@code answer} has the figures of the downstream domains. */
+    private void appendCredit(LocalAttempt local, AttemptRecord pending, Signal answer) {
+        List<Long> downstreamTimesS = answer.getReleaseTimesSList();
+        boolean allEqual = downstreamTimesS.stream().allMatch(timeS -> timeS == pending.getReleasedAtS());
+        AttemptRecord credited = Billing.addDownstreamCredits(pending, answer.getExtraCreditsMicrosList())
+                .clearCreditPending()
+                .addAllDownstreamReleasedAtS(allEqual ? List.of() : downstreamTimesS)
+                .build();
+        ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
+        receipt.addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
+                .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
+        credited = addReceipts(credited, answer.getReceiptsList())
+                .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
+                .build();
+        log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, credited)));
+        sendReleased(local, credited);
+    }
+
+    private void sendReleased(LocalAttempt local, AttemptRecord credited) {
+        if (!credited.getAwaitsUpstreamRelease()) {
+            Signal released = Disruptions.addDisruptions(
+                            createSignal(Signal.Type.RELEASED, local), credited.getDisruptionsList())
+                    .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
+                    .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList())
+                    .addAllReceipts(credited.getReleaseReceiptsList())
+                    .build();
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
+        }
+    }
+
+    /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from what this domain keeps. */
+    private AttemptRecord storeLateRelease(LocalAttempt local, AttemptRecord released, Signal signal) {
+        AttemptRecord.Builder updated =
+                addReceipts(released, signal.getReceiptsList()).clearAwaitsUpstreamRelease();
+        if (!released.getCreditPending()) {
+            List<Disruption> merged =
+                    Disruptions.merge(released.getDisruptionsList(), Disruptions.listDisruptions(signal));
+            return storeIfChanged(
+                    released,
+                    updated.clearDisruptions().addAllDisruptions(merged).build());
+        }
+        if (signal.hasReplacementAttempt()) {
+            updated.setReplacementAttempt(signal.getReplacementAttempt());
+        }
+        List<Disruption> disruptions = collectDisruptions(local, released, signal, /* terminable= */ false);
+        return storeIfChanged(released, Billing.mergeDisruptions(updated.build(), disruptions));
+    }
+
+    private AttemptRecord storeIfChanged(AttemptRecord released, AttemptRecord updated) {
+        if (!updated.equals(released)) {
+            log.append(LogRecord.newBuilder().setLateReceipts(updated)).markAwaited();
+        }
         return updated;
     }
 
+    private static AttemptRecord.Builder addReceipts(AttemptRecord released, List<ByteString> receipts) {
+        List<ByteString> allReceipts =
+                ReceiptSealer.limitSize(Stream.concat(released.getReleaseReceiptsList().stream(), receipts.stream())
+                        .distinct()
+                        .toList());
+        AttemptRecord.Builder builder = released.toBuilder();
+        allReceipts.stream()
+                .filter(receipt -> !released.getReleaseReceiptsList().contains(receipt))
+                .forEach(builder::addReleaseReceipts);
+        return builder;
+    }
+
+    /** {@code released} has its release time. The last domain writes its credit too, unless {@code credit_pending} is set. */
     private AttemptRecord freeAllocation(
             LocalAttempt local,
-            AttemptRecord committed,
-            long claimedTimeS,
+            AttemptRecord.Builder released,
+            List<Disruption> disruptions,
             List<ByteString> receipts,
             @Nullable Hold replacement,
             LogRecord.Builder record) {
-        long releasedAtS = local.isOrigin() ? claimedTimeS : clockGuard.boundEventTimeS(claimedTimeS);
-        AttemptRecord credited = Billing.addDisruptionCredits(
-                replacement == null
-                        ? committed
-                        : committed.toBuilder()
-                                .addExtraCreditsMicros(
-                                        replacement.getReplacement().getCreditMicros())
-                                .build(),
-                List.of(committed.getHold().getOffer()),
-                releasedAtS);
-        ReleaseReceipt.Builder receipt = ReleaseReceipt.newBuilder()
-                .addReleaseTimesS(releasedAtS)
-                .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
-        if (local.isOrigin()) {
-            receipt.addAllDisruptions(credited.getDisruptionsList())
-                    .setAbandoned(record.getReservation().getNeverConfirmed())
-                    .setReplacedBy(
-                            replacement == null
-                                    ? ""
-                                    : LocalAttempt.parseStored(replacement.getAttempt(), state.getDomainId())
-                                            .attempt()
-                                            .getRequestId());
-            Feed feed = replacement == null ? findFeed(record) : null;
-            if (feed != null) {
-                receipt.getFeedBuilder()
-                        .setIntent(feed.getIntent())
-                        .setChangedMs(feed.getChangedMs())
-                        .setDeleted(feed.getDeleted());
-            }
-            if (record.getReservation().hasGroupRelease()) {
-                receipt.setGroupRelease(record.getReservation().getGroupRelease());
-            }
-        } else {
-            credited.getDisruptionsList().stream()
-                    .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))
-                    .forEach(receipt::addDisruptions);
-            receipt.setAbandoned(credited.getDisruptionsList().stream()
-                    .anyMatch(disruption -> !disruption.getWrittenOffDomain().isEmpty()));
+        if (replacement != null) {
+            released.addExtraCreditsMicros(replacement.getReplacement().getCreditMicros());
         }
-        AttemptRecord attemptRecord = credited.toBuilder()
-                .setReleasedAtS(releasedAtS)
-                .setCreditPending(!local.isLast())
-                .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
-                .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
-                .build();
-        ReleaseRecord release = local.isLast()
-                ? createCreditRecord(local, attemptRecord)
-                : ReleaseRecord.newBuilder().setAttemptRecord(attemptRecord).build();
+        boolean pending = released.getCreditPending() || !local.isLast();
+        AttemptRecord attemptRecord = Billing.mergeDisruptions(
+                released.setCreditPending(pending)
+                        .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
+                        .build(),
+                disruptions);
+        // The last domain's receipt proves its credit.
+        if (!pending || !local.isLast()) {
+            ReleaseReceipt receipt = (local.isOrigin()
+                            ? describeOriginCause(attemptRecord, replacement, record)
+                            : describeCause(local, attemptRecord))
+                    .addReleaseTimesS(attemptRecord.getReleasedAtS())
+                    .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
+                    .build();
+            attemptRecord = attemptRecord.toBuilder()
+                    .addReleaseReceipts(sealer.sealRelease(local.key(), receipt))
+                    .build();
+        }
+        ReleaseRecord release = pending
+                ? ReleaseRecord.newBuilder().setAttemptRecord(attemptRecord).build()
+                : createCreditRecord(local, attemptRecord);
         log.append(record.setRelease(release)).markAwaited();
-        if (releasedAtS != claimedTimeS) {
-            environment.logEvent(
-                    "release_time_replaced",
-                    local.getReservationId(),
-                    "released_at from " + local.getUpstreamDomain() + " differs by " + (claimedTimeS - releasedAtS)
-                            + " s");
-        }
         return attemptRecord;
+    }
+
+    private static ReleaseReceipt.Builder describeCause(LocalAttempt local, AttemptRecord released) {
+        ReleaseReceipt.Builder receipt = ReleaseReceipt.newBuilder();
+        released.getDisruptionsList().stream()
+                .filter(disruption -> Disruptions.isTerminationBy(disruption, local.getDomain()))
+                .forEach(receipt::addDisruptions);
+        return receipt.setAbandoned(released.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff));
+    }
+
+    private ReleaseReceipt.Builder describeOriginCause(
+            AttemptRecord released, @Nullable Hold replacement, LogRecord.Builder record) {
+        ReleaseReceipt.Builder receipt = ReleaseReceipt.newBuilder()
+                .addAllDisruptions(released.getDisruptionsList())
+                .setAbandoned(record.getReservation().getNeverConfirmed())
+                .setReplacedBy(
+                        replacement == null
+                                ? ""
+                                : LocalAttempt.parseStored(replacement.getAttempt(), state.getDomainId())
+                                        .attempt()
+                                        .getRequestId());
+        Feed feed = replacement == null ? findFeed(record) : null;
+        if (feed != null) {
+            receipt.getFeedBuilder()
+                    .setIntent(feed.getIntent())
+                    .setChangedMs(feed.getChangedMs())
+                    .setDeleted(feed.getDeleted());
+        }
+        if (record.getReservation().hasGroupRelease()) {
+            receipt.setGroupRelease(record.getReservation().getGroupRelease());
+        }
+        return receipt;
     }
 
     /** Returns the feed row of the reservation in {@code record}, as it is after that record. */

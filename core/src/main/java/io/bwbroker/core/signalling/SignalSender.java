@@ -6,8 +6,11 @@ import io.bwbroker.core.api.PeerSignal;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
+import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
@@ -107,10 +110,7 @@ final class SignalSender {
     /** Answers {@code UNREACHABLE} and returns true if the next domain is known to be down. */
     boolean reportIfUnreachable(LocalAttempt local) {
         String next = local.getDownstreamDomain();
-        if (local.isLast()
-                || connectedNeighbours.contains(next)
-                || environment.getMonotonicMs() - disconnectionTimesMs.getOrDefault(next, leadershipStartMs)
-                        < FAILOVER_GRACE_MS) {
+        if (local.isLast() || getAbsenceMs(next) < FAILOVER_GRACE_MS) {
             return false;
         }
         sendUpstream(
@@ -127,11 +127,33 @@ final class SignalSender {
         environment.logEvent("signal_rejected", local == null ? "" : local.getReservationId(), detail);
     }
 
+    boolean isConnected(String domainId) {
+        return connectedNeighbours.contains(domainId);
+    }
+
+    /** Returns for how long this leader has had no session with {@code domainId}, or 0 if it has one. */
+    long getAbsenceMs(String domainId) {
+        return connectedNeighbours.contains(domainId)
+                ? 0
+                : environment.getMonotonicMs() - disconnectionTimesMs.getOrDefault(domainId, leadershipStartMs);
+    }
+
     /** A write-off stands until the neighbour connects again. {@code domainId} is empty at the end of a path. */
     boolean isWrittenOff(String domainId) {
+        return findStandingOrder(domainId) != null;
+    }
+
+    /** Returns the standing write-off of {@code domainId} if it covers {@code hold}, or else null. */
+    @Nullable
+    Disruption findWriteOff(String domainId, Hold hold) {
+        Termination order = findStandingOrder(domainId);
+        return order != null && Borders.isCovered(hold, order) ? order.getDisruption() : null;
+    }
+
+    private @Nullable Termination findStandingOrder(String domainId) {
         Termination order =
                 domainId.isEmpty() || connectedNeighbours.contains(domainId) ? null : log.findTermination(domainId);
-        return order != null && order.hasDisruption();
+        return order != null && order.hasDisruption() && !order.getReconnected() ? order : null;
     }
 
     void markConnected(String domainId) {

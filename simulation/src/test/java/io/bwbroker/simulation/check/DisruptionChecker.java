@@ -77,10 +77,7 @@ final class DisruptionChecker {
                     .map(Event.Type::name)
                     .collect(Collectors.joining(" "));
             String confirmed = "CONFIRMED"
-                    + (reservation.getDisruptionsList().stream()
-                                    .anyMatch(known -> !known.getLink().isEmpty())
-                            ? "( IMPAIRED)+"
-                            : "");
+                    + (domain.impairedRequestIds.contains(reservation.getRequestId()) ? "( IMPAIRED)+" : "");
             String expected = switch (reservation.getPhase()) {
                 case REFUSED -> "REFUSED";
                 case RELEASED ->

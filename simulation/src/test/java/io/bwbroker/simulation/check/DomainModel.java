@@ -44,6 +44,10 @@ import java.util.stream.Stream;
  */
 public final class DomainModel {
     final FeedChecker feeds = new FeedChecker(this);
+
+    /** Those whose outage the origin has recorded before their release. */
+    final Set<String> impairedRequestIds = new HashSet<>();
+
     private final String id;
     private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
     private final Map<ByteString, Allocation> allocations = new LinkedHashMap<>();
@@ -207,12 +211,24 @@ public final class DomainModel {
         }
     }
 
-    private static boolean addsOnlyReceipts(AttemptRecord previous, AttemptRecord attemptRecord) {
+    /** Returns whether the hold, the release time and the credits stay as they are. */
+    private static boolean keepsAmounts(AttemptRecord previous, AttemptRecord attemptRecord) {
         int previousCount = previous.getReleaseReceiptsCount();
-        return previous.hasReleasedAtS()
-                && attemptRecord.getReleaseReceiptsCount() >= previousCount
+        if (!previous.hasReleasedAtS()) {
+            return previous.hasHold()
+                    && attemptRecord.equals(previous.toBuilder()
+                            .clearOutageCopies()
+                            .addAllOutageCopies(attemptRecord.getOutageCopiesList())
+                            .build());
+        }
+        return attemptRecord.getReleaseReceiptsCount() >= previousCount
+                && attemptRecord.getDisruptionsCount() >= previous.getDisruptionsCount()
                 && attemptRecord.equals(previous.toBuilder()
-                        .clearAwaitsUpstreamRelease()
+                        .setAwaitsUpstreamRelease(
+                                previous.getAwaitsUpstreamRelease() && attemptRecord.getAwaitsUpstreamRelease())
+                        .setReleasePresumed(previous.getReleasePresumed() && attemptRecord.getReleasePresumed())
+                        .clearDisruptions()
+                        .addAllDisruptions(attemptRecord.getDisruptionsList())
                         .addAllReleaseReceipts(attemptRecord
                                 .getReleaseReceiptsList()
                                 .subList(previousCount, attemptRecord.getReleaseReceiptsCount()))
@@ -229,7 +245,7 @@ public final class DomainModel {
                                 && (attemptRecord.hasReleasedAtS()
                                         || (attemptRecord.getAllocationFreed() && !previous.getAllocationFreed())))
                         || (previous.getCreditPending() && previous.getReleasedAtS() == attemptRecord.getReleasedAtS())
-                        || addsOnlyReceipts(previous, attemptRecord),
+                        || keepsAmounts(previous, attemptRecord),
                 "%s replaces the tombstone %s with %s",
                 id,
                 previous,
@@ -256,6 +272,9 @@ public final class DomainModel {
             Outcomes.checkSuccessor(previous, reservation);
         }
         feeds.checkReservation(previous, reservation);
+        if (Reservations.isBooked(reservation) && reservation.getDisruptionsCount() > 0) {
+            impairedRequestIds.add(reservation.getRequestId());
+        }
         if (Reservations.isBooked(reservation)
                 && previous != null
                 && previous.getPhase() == Reservation.Phase.COMMITTING) {

@@ -259,6 +259,7 @@ class DeadCarrierTest {
                 scenario.getLeader(domainId),
                 "writeOff",
                 (broker, callback) -> broker.writeOff("operator", "t1", "insolvent", callback));
+        scenario.federation.getScheduler().runUntil(call::isAnswered, 2_000);
         scenario.runUntilSettled();
         return call.getValue();
     }

@@ -443,7 +443,8 @@ class DisruptionTest {
     private void disconnect(String domainId, String neighbourId) {
         SimulatedNode leader = scenario.getLeader(domainId);
         leader.execute(() -> leader.getBroker().onNeighbourDisconnected(neighbourId));
-        scenario.runUntilSettled();
+        // A write-off needs this long an absence.
+        scenario.runForMs(2_000);
     }
 
     private <T> ClientCall<T> call(String domainId, BiConsumer<BrokerService, Consumer<Reply<T>>> invocation) {

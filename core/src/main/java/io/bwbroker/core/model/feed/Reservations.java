@@ -5,10 +5,13 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedLeg;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationOrBuilder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What follows from the fields of a stored reservation. */
 public final class Reservations {
@@ -52,6 +55,17 @@ public final class Reservations {
             case CONFIRMED, RELEASING, RELEASED -> !reservation.getNeverConfirmed();
             case UNDECIDED, COMMITTING, REFUSED, UNRECOGNIZED -> false;
         };
+    }
+
+    /** Returns the write-off that has ended one of {@code members} with 410, or null. */
+    public static @Nullable Disruption findWriteOff(List<Reservation> members) {
+        return members.stream()
+                .filter(Reservation::getNeverConfirmed)
+                .flatMap(member -> member.getDisruptionsList().stream())
+                .filter(Disruptions::isWriteOff)
+                .findFirst()
+                .map(writeOff -> writeOff.toBuilder().setUnconfirmed(true).build())
+                .orElse(null);
     }
 
     public static boolean isTerminated(Reservation reservation) {

@@ -83,6 +83,25 @@ public final class Billing {
                 : attemptRecord;
     }
 
+    /** Returns {@code released} with {@code reported} among its disruptions, and with this domain's own credit for them. It has no downstream credits yet. */
+    public static AttemptRecord mergeDisruptions(AttemptRecord released, List<Disruption> reported) {
+        if (reported.isEmpty()) {
+            return released;
+        }
+        AttemptRecord merged = released.toBuilder()
+                .clearDisruptions()
+                .addAllDisruptions(Disruptions.merge(released.getDisruptionsList(), reported))
+                .build();
+        AttemptRecord credited =
+                addDisruptionCredits(merged, List.of(merged.getHold().getOffer()), merged.getReleasedAtS());
+        // A recovery returns the credit without its disruptions.
+        return getExtraCreditMicros(credited, 0) >= getExtraCreditMicros(merged, 0) ? credited : merged;
+    }
+
+    private static long getExtraCreditMicros(AttemptRecord attemptRecord, int index) {
+        return index < attemptRecord.getExtraCreditsMicrosCount() ? attemptRecord.getExtraCreditsMicros(index) : 0;
+    }
+
     /**
      * Returns what a domain credits beyond its tiers for a disrupted reservation: with them, its setup fee and all undelivered
      * time. The share is rounded up, so that a route at the same rates costs the customer nothing more.
@@ -151,12 +170,11 @@ public final class Billing {
         return IntStream.range(0, timesS.size())
                 .mapToLong(index -> {
                     Offer offer = index == 0 ? hold.getOffer() : attemptRecord.getDownstreamOffers(index - 1);
-                    long extraMicros = index < attemptRecord.getExtraCreditsMicrosCount()
-                            ? attemptRecord.getExtraCreditsMicros(index)
-                            : 0;
+
                     return Math.min(
                             offer.getPriceMicros(),
-                            computeRefundMicros(offer, hold.getAllocation(), timesS.get(index)) + extraMicros);
+                            computeRefundMicros(offer, hold.getAllocation(), timesS.get(index))
+                                    + getExtraCreditMicros(attemptRecord, index));
                 })
                 .toArray();
     }

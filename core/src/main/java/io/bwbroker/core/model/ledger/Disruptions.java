@@ -1,22 +1,30 @@
 package io.bwbroker.core.model.ledger;
 
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What follows from the outages and the termination of one reservation. */
 public final class Disruptions {
     /** In {@code Signal.disruptions} and {@code AttemptContext.disruptions}. */
     public static final int MAX_COUNT = 16;
 
-    /** Of one reservation. Its terminations can add {@link #MAX_COUNT} elements. */
+    /** Of one booked reservation. Its release can add {@link #MAX_COUNT} elements, half of which are kept for terminations. */
     public static final int MAX_OUTAGE_COUNT = 64;
+
+    /** Every domain credits the time of an outage, so one carrier may not date it back further than this. */
+    private static final long MAX_BACKDATING_S = 86_400;
 
     private Disruptions() {}
 
@@ -33,6 +41,115 @@ public final class Disruptions {
         return !neighbourId.isEmpty()
                 && disruption.getWrittenOffDomain().equals(neighbourId)
                 && disruption.getDomain().equals(domainId);
+    }
+
+    public static boolean isWriteOff(Disruption disruption) {
+        return !disruption.getWrittenOffDomain().isEmpty();
+    }
+
+    /** Returns whether {@code disruption} gives up the next domain of {@code attempt}, so that no {@code COMMITTED} can follow. */
+    public static boolean isDownstreamWriteOff(Disruption disruption, Attempt attempt) {
+        List<String> domains = attempt.getDomainsList();
+        return domains.indexOf(disruption.getWrittenOffDomain()) > domains.indexOf(disruption.getDomain());
+    }
+
+    /** Returns {@code writeOff} for an attempt from {@code startS} that is never confirmed, so that every charge is credited in full. */
+    public static Disruption markUnconfirmed(Disruption writeOff, long startS) {
+        return backdate(writeOff, startS).toBuilder().setUnconfirmed(true).build();
+    }
+
+    /** Returns {@code disruption} with a start of at most {@code startS}. */
+    public static Disruption backdate(Disruption disruption, long startS) {
+        return disruption.toBuilder()
+                .setStartS(Math.min(disruption.getStartS(), startS))
+                .build();
+    }
+
+    /** Returns whether both are versions of one outage, hull or termination. */
+    public static boolean hasSameCause(Disruption first, Disruption second) {
+        return first.getDomain().equals(second.getDomain())
+                && first.getSerial() == second.getSerial()
+                && first.getLink().equals(second.getLink())
+                && first.getWrittenOffDomain().equals(second.getWrittenOffDomain())
+                && (!isHull(first) || first.getStartS() == second.getStartS());
+    }
+
+    /** Returns whether {@code known} has a hull of ended outages that encloses {@code outage}. */
+    public static boolean isInHull(List<Disruption> known, Disruption outage) {
+        return !isTermination(outage)
+                && known.stream()
+                        .anyMatch(hull -> isHull(hull)
+                                && hull.getStartS() <= outage.getStartS()
+                                && outage.getEndS() <= hull.getEndS());
+    }
+
+    private static boolean isHull(Disruption disruption) {
+        return !isTermination(disruption) && disruption.getSerial() == 0;
+    }
+
+    /** Returns {@code known} with the new elements of {@code reported}. A termination takes its earliest start, so no credit shrinks. */
+    public static List<Disruption> merge(List<Disruption> known, List<Disruption> reported) {
+        List<Disruption> merged = new ArrayList<>(known);
+        for (Disruption disruption : reported) {
+            int index = Iterables.indexOf(merged, other -> hasSameCause(other, disruption));
+            if (index < 0) {
+                if (merged.size() < MAX_OUTAGE_COUNT + (isTermination(disruption) ? MAX_COUNT : MAX_COUNT / 2)
+                        && !isInHull(merged, disruption)) {
+                    merged.add(disruption);
+                }
+            } else if (isTermination(disruption)) {
+                merged.set(
+                        index,
+                        disruption.getUnconfirmed()
+                                ? markUnconfirmed(merged.get(index), disruption.getStartS())
+                                : backdate(merged.get(index), disruption.getStartS()));
+            }
+        }
+        return merged;
+    }
+
+    /** Returns {@code disruption}, which is reported at {@code timeS}, with a start of at most a day before. */
+    public static Disruption boundStart(Disruption disruption, long timeS) {
+        return disruption.toBuilder()
+                .setStartS(Math.max(disruption.getStartS(), timeS - MAX_BACKDATING_S))
+                .build();
+    }
+
+    /** Returns those of a downstream neighbour's {@code reported} that name a domain of {@code attempt}, with bounded starts. */
+    public static List<Disruption> filterReported(List<Disruption> reported, Attempt attempt, long timeS) {
+        return reported.stream()
+                .filter(disruption -> attempt.getDomainsList().contains(disruption.getDomain()))
+                .map(disruption -> boundStart(disruption, timeS))
+                .toList();
+    }
+
+    /** Returns the notice of {@code outage}, whose link belongs to {@code domainId}. */
+    public static Disruption createDisruption(String domainId, Outage outage) {
+        return Disruption.newBuilder()
+                .setDomain(domainId)
+                .setLink(outage.getLink())
+                .setSerial(outage.getSerial())
+                .setStartS(outage.getStartS())
+                .setEndS(getEndS(outage))
+                .build();
+    }
+
+    /** Returns those of a {@code RELEASE} or {@code RELEASED}. */
+    public static List<Disruption> listDisruptions(Signal signal) {
+        return Stream.concat(signal.getDisruptionsList().stream(), signal.getFurtherDisruptionsList().stream())
+                .toList();
+    }
+
+    /** Adds {@code disruptions} to a {@code RELEASE} or {@code RELEASED}. An earlier release reads only the first ones, so those include the terminations. */
+    public static Signal.Builder addDisruptions(Signal.Builder signal, List<Disruption> disruptions) {
+        if (disruptions.size() <= MAX_COUNT) {
+            return signal.addAllDisruptions(disruptions);
+        }
+        List<Disruption> sorted = disruptions.stream()
+                .sorted(Comparator.comparing(disruption -> !isTermination(disruption)))
+                .toList();
+        return signal.addAllDisruptions(sorted.subList(0, MAX_COUNT))
+                .addAllFurtherDisruptions(sorted.subList(MAX_COUNT, sorted.size()));
     }
 
     /** Returns whether {@code refusal} is the tombstone of a written-off hold. */

@@ -1,0 +1,88 @@
+package io.bwbroker.core.signalling;
+
+import static io.bwbroker.core.signalling.SignalSender.createSignal;
+
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps {@code COMMIT} from an attempt that a write-off has ended, and tells an origin that still sends it. */
+record WrittenOffCommits(LeaderLog log, SignalSender sender) {
+    /** Returns the write-off among {@code disruptions}, or null. */
+    static @Nullable Disruption findWriteOff(List<Disruption> disruptions) {
+        return disruptions.stream().filter(Disruptions::isWriteOff).findFirst().orElse(null);
+    }
+
+    /** Returns true if the {@code COMMIT} of {@code local}, which has no hold here, must go no further. */
+    boolean interceptCommit(LocalAttempt local) {
+        AttemptRecord attemptRecord = log.findAttemptRecord(local);
+        if (attemptRecord == null) {
+            return false;
+        }
+        if (!attemptRecord.hasHold()) {
+            if (Disruptions.isWriteOff(attemptRecord.getRefusal())) {
+                sendNotice(local, describeAbortedHold(local));
+            }
+            return true;
+        }
+        Disruption standing = sender.findWriteOff(local.getDownstreamDomain(), attemptRecord.getHold());
+        Disruption ending = attemptRecord.getDisruptionsList().stream()
+                .filter(known -> known.getUnconfirmed() || Disruptions.isDownstreamWriteOff(known, local.attempt()))
+                .max(Comparator.comparing(Disruption::getUnconfirmed))
+                .orElse(null);
+        if (ending != null) {
+            sendNotice(local, ending);
+        } else if (standing == null) {
+            // The answer to the RELEASE shows whether the downstream domains have committed.
+            return attemptRecord.getCreditPending() && findWriteOff(attemptRecord.getDisruptionsList()) != null;
+        } else if (provesDownstreamCommits(attemptRecord)) {
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, Signal.Type.COMMITTED));
+        } else {
+            sendNotice(local, standing);
+        }
+        return true;
+    }
+
+    /** A domain without a commit answers {@code RELEASE} with the largest credit. */
+    private static boolean provesDownstreamCommits(AttemptRecord attemptRecord) {
+        return attemptRecord.hasReleasedAtS()
+                && !attemptRecord.getCreditPending()
+                && !attemptRecord.getReleasePresumed()
+                && !attemptRecord.getExtraCreditsMicrosList().contains(Limits.MAX_PRICE_MICROS);
+    }
+
+    private Disruption describeAbortedHold(LocalAttempt local) {
+        Termination termination = log.findTermination(local.getReservationId());
+        Disruption writeOff = termination != null && Disruptions.isWriteOff(termination.getDisruption())
+                ? termination.getDisruption()
+                : Disruption.newBuilder()
+                        .setWrittenOffDomain(local.getUpstreamDomain())
+                        .setReason("a write-off has aborted the hold")
+                        .setStartS(local.attempt().getStartS())
+                        .setEndS(Limits.MAX_TIME_S)
+                        .build();
+        return Disruptions.markUnconfirmed(writeOff, local.attempt().getStartS());
+    }
+
+    /** A domain accepts a notice only in the name of one further downstream. */
+    private void sendNotice(LocalAttempt local, Disruption writeOff) {
+        boolean downstream = local.attempt().getDomainsList().indexOf(writeOff.getDomain()) > local.index();
+        Signal notice = createSignal(Signal.Type.DISRUPTED, local)
+                .addDisruptions(
+                        downstream
+                                ? writeOff
+                                : writeOff.toBuilder()
+                                        .setDomain(local.getDomain())
+                                        .build())
+                .build();
+        log.runWhenAllDurable(() -> sender.sendUpstream(local, notice));
+    }
+}

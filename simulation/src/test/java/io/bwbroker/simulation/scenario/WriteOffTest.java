@@ -1,0 +1,281 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.scenario.WriteOffScenario.BYPASS_PATH;
+import static io.bwbroker.simulation.scenario.WriteOffScenario.CHAIN;
+import static io.bwbroker.simulation.scenario.WriteOffScenario.createReplacement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.collect.ImmutableMap;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.LedgerEntry;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.simulation.check.CheckedClient;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a write-off covers, and what follows when a carrier returns or an origin is restored. */
+class WriteOffTest {
+    private final WriteOffScenario scenario = new WriteOffScenario();
+    private final RollbackScenario base = scenario.base;
+
+    @Test
+    void newLeaderRejectsWriteOffOfLiveNeighbour() {
+        scenario.reserve("feed", scenario.createRequest(0));
+        base.federation
+                .getDomain("d0")
+                .crash(base.federation.getDomain("d0").getLeader().getIndex());
+        base.federation
+                .getScheduler()
+                .runUntil(() -> !base.federation.getDomain("d0").listLeaders().isEmpty(), 1_000);
+
+        assertThat(base.await(scenario.startWriteOff("d0", "d1")).getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.CONFLICT));
+        assertThat(scenario.getReservation("feed").getPhase()).isEqualTo(Phase.CONFIRMED);
+    }
+
+    @Test
+    void resumedWriteOffCoversNoLaterFeedAndNoLaterRelease() {
+        scenario.reserve("earlier", scenario.createRequest(600));
+        base.stop("d1");
+        base.runForMs(3_000);
+        scenario.startWriteOff("d0", "d1");
+        base.federation.getScheduler().runUntil(() -> scenario.getHistory("d0").findTermination("d1") != null, 1_000);
+        Snapshot snapshot = base.getGroup("d0").createSnapshot();
+        base.runForMs(1_000);
+        scenario.restart("d1");
+        scenario.reserve("later", scenario.createRequest(600));
+
+        base.restore("d0", snapshot);
+        scenario.restart("d0");
+
+        assertThat(scenario.getReservation("later").getPhase()).isEqualTo(Phase.CONFIRMED);
+        base.stop("d1");
+        scenario.startRelease("later");
+        assertThat(scenario.getReservation("later").getPhase()).isEqualTo(Phase.RELEASING);
+        scenario.restart("d1");
+        assertThat(scenario.listCredits("d1", "later")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"d0, d1", "d1, d2", "d2, d3"})
+    void returningCarrierAbortsItsHold(String writerId, String deadId) {
+        stallCommit(writerId, deadId);
+        base.stop(deadId);
+        scenario.writeOff(writerId, deadId);
+        base.deliverAllSignals();
+
+        scenario.restart(deadId);
+
+        assertEndedWithoutCharge("feed");
+        for (String domainId : CHAIN.subList(CHAIN.indexOf(deadId), CHAIN.size())) {
+            assertThat(scenario.listCharges(domainId, "feed")).isEmpty();
+            assertThat(scenario.getHistory(domainId).listHolds()).isEmpty();
+        }
+    }
+
+    @Test
+    void returningCarrierWritesThePresumedCredit() {
+        scenario.reserve("feed", scenario.createRequest(0));
+        base.stop("d2");
+        scenario.writeOff("d1", "d2");
+        base.runForMs(120_000);
+        base.getGroup("d1").electLeader(0);
+
+        scenario.restart("d2");
+
+        LedgerEntry presumed = scenario.listCredits("d1", "feed").getFirst();
+        assertThat(scenario.listCredits("d2", "feed"))
+                .singleElement()
+                .returns(
+                        presumed.getDownstreamMicros(),
+                        credit -> credit.getAmountMicros() + credit.getDownstreamMicros())
+                .returns(presumed.getBillingTimeS(), LedgerEntry::getBillingTimeS);
+        assertCreditsEqualLedgers("feed", CHAIN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10000", "true, 10000", "false, 3700000"})
+    void requestEndsWithFullCreditIfItsOriginWasDown(boolean terminated, long downtimeMs) {
+        stallCommit("d1", "d2");
+        base.stop("d0");
+        base.runForMs(downtimeMs);
+        base.stop("d2");
+        if (terminated) {
+            base.await(scenario.startTermination("d1", "feed"));
+        }
+        scenario.writeOff("d1", "d2");
+        base.runForMs(3_000);
+
+        scenario.restart("d0");
+
+        assertThat(scenario.getReservation("feed").getNeverConfirmed()).isTrue();
+        scenario.restart("d2");
+        assertEndedWithoutCharge("feed");
+    }
+
+    @Test
+    void restoredRequestEndsAtAWrittenOffHold() {
+        stallCommit("d0", "d1");
+        Snapshot snapshot = base.createSnapshot("d0");
+        base.stop("d0");
+        scenario.writeOff("d1", "d0");
+        base.deliverAllSignals();
+        scenario.restart("d0");
+
+        base.restore("d0", snapshot);
+        scenario.restart("d0");
+
+        assertEndedWithoutCharge("feed");
+    }
+
+    @Test
+    void terminatedMemberOfAWrittenOffGroupIsCreditedInFull() {
+        stallGroup(scenario.createRequest(0).setPath(BYPASS_PATH));
+        base.stop("d2");
+        base.runForMs(10_000);
+        base.await(scenario.startTermination("t", "near"));
+
+        scenario.writeOff("d1", "d2");
+
+        scenario.restart("d2");
+        assertEndedWithoutCharge("near");
+    }
+
+    @Test
+    void customerGetsTheCreditsOfTheCarriersBeyond() {
+        scenario.reserve("moved", scenario.createRequest(600));
+        scenario.reserve("released", scenario.createRequest(600));
+        base.stop("d1");
+        scenario.reserve(
+                "successor", createReplacement("moved").setPath(BYPASS_PATH).setMbps(1_000));
+        scenario.startRelease("released");
+
+        scenario.writeOff("d0", "d1");
+        scenario.writeOff("d2", "d1");
+
+        assertCreditsEqualLedgers("moved", List.of("d0", "d2", "d3"));
+        assertCreditsEqualLedgers("released", List.of("d0", "d2", "d3"));
+    }
+
+    @Test
+    void writeOffAfterARestoreKeepsTheDeliveredTime() {
+        Snapshot snapshot = base.createSnapshot("d0");
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
+        base.stop("d2");
+        base.restore("d0", snapshot);
+        scenario.restart("d0");
+        long deliveredS = scenario.getNowS() - feed.getStartS();
+
+        scenario.startWriteOff("d3", "d2");
+        scenario.writeOff("d1", "d2");
+        base.runForMs(3_000);
+
+        assertThat(scenario.getNetMicros("d1", "feed"))
+                .isCloseTo(scenario.computeUsageMicros("d1", deliveredS), within(1L));
+        assertCreditsEqualLedgers("feed", List.of("d0", "d1", "d3"));
+    }
+
+    @Test
+    void writeOffCreditsAReservationThatEndedDuringTheAbsence() {
+        scenario.reserve("feed", scenario.createRequest(10).setDurationS(10));
+        base.stop("d2");
+        scenario.writeOff("d1", "d2");
+        base.runForMs(30_000);
+
+        scenario.writeOff("d3", "d2");
+
+        assertCreditsEqualLedgers("feed", List.of("d0", "d1", "d3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d2", "d3"})
+    void terminationEndsOnceTheDeadCarrierIsWrittenOff(String domainId) {
+        scenario.reserve("feed", scenario.createRequest(0));
+        base.stop("d1");
+        assertThat(base.await(scenario.startTermination(domainId, "feed"))
+                        .getValue()
+                        .getComplete())
+                .isFalse();
+
+        scenario.writeOff("d2", "d1");
+
+        assertThat(base.await(scenario.startTermination(domainId, "feed"))
+                        .getValue()
+                        .getComplete())
+                .isTrue();
+    }
+
+    @Test
+    void evictedTerminationsReachTheNextCarrier() {
+        List<String> reservationIds = new ArrayList<>();
+        for (int index = 0; index < 16; index++) {
+            String originId = "d" + index % 2;
+            ReservationRequest request = Scenario.createRequest(originId, "d3", 1).toBuilder()
+                    .setPath(Path.newBuilder()
+                            .addAllLinks(List.of("l0", "l1", "l2").subList(index % 2, 3)))
+                    .build();
+            base.await(base.checker.reserve(originId, "feed" + index, request));
+            reservationIds.add(CheckedClient.getReservationId(originId, "feed" + index));
+        }
+        base.stop("d1");
+        base.stop("d3");
+        reservationIds.forEach(id -> scenario.<Termination>startCall(
+                "d2", (broker, callback) -> broker.terminate("operator", id, "unpaid", callback)));
+        base.runForMs(5_000);
+
+        scenario.restart("d3");
+
+        assertThat(base.getCounts("d3").getCreditCount()).isEqualTo(16);
+    }
+
+    private void stallCommit(String from, String to) {
+        base.dropSignals(from, to, Signal.Type.COMMIT);
+        scenario.startRequest("feed", scenario.createRequest(0));
+    }
+
+    /** Commits {@code near} everywhere, and its sibling on the chain as far as d1. */
+    private void stallGroup(ReservationRequest.Builder near) {
+        base.dropSignals("d1", "d2", Signal.Type.COMMIT);
+        Map<String, ReservationRequest> requests =
+                ImmutableMap.of("far", scenario.createRequest(0).build(), "near", near.build());
+        scenario.<GroupStatus>startCall(
+                "d0",
+                (broker, callback) ->
+                        broker.reserveGroup(CheckedClient.CUSTOMER, "group", requests, Map.of(), callback));
+    }
+
+    private void assertEndedWithoutCharge(String requestId) {
+        assertThat(scenario.getReservation(requestId))
+                .returns(true, Reservation::getNeverConfirmed)
+                .returns(Phase.RELEASED, Reservation::getPhase);
+        assertThat(base.federation.getSpec().listDomainIds())
+                .allSatisfy(
+                        id -> assertThat(scenario.getNetMicros(id, requestId)).isZero());
+    }
+
+    private void assertCreditsEqualLedgers(String requestId, List<String> domainIds) {
+        for (String domainId : domainIds) {
+            assertThat(scenario.listCredits(domainId, requestId))
+                    .as(domainId)
+                    .extracting(LedgerEntry::getAmountMicros)
+                    .containsExactly(scenario.getReservation(requestId)
+                            .getHops(CHAIN.indexOf(domainId))
+                            .getCreditMicros());
+        }
+    }
+}
