@@ -12,6 +12,7 @@ import io.bwbroker.core.signalling.SignalValidator;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
+import io.bwbroker.core.state.SignalBatches;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
@@ -120,6 +121,7 @@ public final class NoticeSender {
     private final DisruptionRecorder origin;
     private final BooleanSupplier recording;
     private final OutageVerifier verifier;
+    private final SignalBatches receivedNotices;
 
     private final Map<NoticeKey, Notice> notices = new HashMap<>();
     private Predicate<LocalAttempt> settledWithoutUpstream = _ -> false;
@@ -138,6 +140,7 @@ public final class NoticeSender {
         this.environment = environment;
         this.origin = origin;
         this.recording = recording;
+        this.receivedNotices = new SignalBatches(reader);
         this.verifier = new OutageVerifier(state, reader, environment, admitting, this::relayNotice);
     }
 
@@ -179,7 +182,10 @@ public final class NoticeSender {
         } else if (fromUpstream) {
             relayAnswer(local, signal.getDisruptions(0), signal.getReplacedBy());
         } else {
-            relayNotice(local, signal.getDisruptions(0));
+            receivedNotices.handleSignal(
+                    local.isOrigin() ? local.getCustomer() : "",
+                    signal,
+                    () -> relayNotice(local, signal.getDisruptions(0)));
         }
     }
 

@@ -31,8 +31,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         Hold hold = attemptRecord.getHold();
         BorderRecord.Builder record = BorderRecord.newBuilder()
                 .setAttempt(hold.getAttempt())
-                .addAllCommitReceipts(attemptRecord.getCommitReceiptsList())
-                .addAllReleaseReceipts(attemptRecord.getReleaseReceiptsList());
+                .addAllCommitReceipts(ReceiptSealer.limitSize(attemptRecord.getCommitReceiptsList()))
+                .addAllReleaseReceipts(ReceiptSealer.limitSize(attemptRecord.getReleaseReceiptsList()));
         if (hold.getUpstreamDomain().equals(neighbourId)) {
             record.addOffers(hold.getOffer().toBuilder()
                     .setMac(signer.computeMac(hold, attemptRecord.getDownstreamOffersList())));

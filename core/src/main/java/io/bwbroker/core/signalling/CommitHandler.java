@@ -39,7 +39,7 @@ record CommitHandler(
                 sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
-            ReceiptList upstreamReceipts = ReceiptSealer.limitSize(receipts);
+            ReceiptList upstreamReceipts = sender.limitReceipts(local, receipts);
             appendCommit(
                     participation,
                     vote.getDownstreamOffers(),
@@ -163,7 +163,7 @@ record CommitHandler(
         }
         participation = participations.add(local, LoggedHold.fromMessage(attemptRecord.getHold()), log.getOpenEntry());
         participation.downstreamOffers = OfferList.copyOf(attemptRecord.getDownstreamOffersList());
-        participation.receipts = ReceiptList.copyOf(attemptRecord.getCommitReceiptsList());
+        participation.receipts = sender.limitReceipts(local, attemptRecord.getCommitReceiptsList());
 
         return participation;
     }

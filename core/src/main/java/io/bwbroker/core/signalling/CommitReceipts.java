@@ -3,6 +3,7 @@ package io.bwbroker.core.signalling;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.LeaderLog;
@@ -18,7 +19,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the receipts from which this domain can rebuild a commit. */
-record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
+record CommitReceipts(LeaderLog log, ReceiptSealer sealer, BrokerEnvironment environment) {
     /** Per receipt, because the receipts of a path must fit in {@link ReceiptSealer#MAX_LIST_BYTES}. */
     private static final long MAX_RELEASED_ID_COUNT = 16;
 
@@ -51,6 +52,12 @@ record CommitReceipts(LeaderLog log, ReceiptSealer sealer) {
             ByteString receipt = sealer.sealHold(local.key(), content.build());
             if (receipt.size() <= ReceiptSealer.MAX_HOLD_RECEIPT_BYTES) {
                 context.setOriginReceipt(receipt);
+            } else {
+                environment.logEvent(
+                        "receipts_omitted",
+                        local.getReservationId(),
+                        "origin_receipt has size=" + receipt.size()
+                                + "; after a restore, only a retry of the group can commit this member");
             }
         }
         AttemptContext forwarded = context.build();

@@ -75,7 +75,7 @@ public final class Participant implements NeighbourListener {
 
         DecisionFactory decisions = new DecisionFactory(state, environment);
         ReceiptSealer sealer = new ReceiptSealer(state.getHeader());
-        CommitReceipts receipts = new CommitReceipts(log, sealer);
+        CommitReceipts receipts = new CommitReceipts(log, sealer, environment);
         OfferSigner signer = new OfferSigner(state.getHeader());
         participations = new ParticipationTable(scheduler);
         Admitter admitter = new Admitter(state, log, clockGuard, environment, options, signer, participations);

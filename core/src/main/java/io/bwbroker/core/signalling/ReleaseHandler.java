@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.ReducedIntents;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -284,7 +285,7 @@ record ReleaseHandler(
         Signal.Builder signal = Disruptions.addDisruptions(
                         createSignal(Signal.Type.RELEASE, local), released.getDisruptionsList())
                 .setReleasedAtS(released.getReleasedAtS())
-                .addAllReceipts(released.getReleaseReceiptsList());
+                .addAllReceipts(sender.limitReceipts(local, released.getReleaseReceiptsList()));
         if (released.hasReplacementAttempt()) {
             signal.setReplacementAttempt(released.getReplacementAttempt());
         }
@@ -352,7 +353,7 @@ record ReleaseHandler(
                     local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
             appendCredit(local, Billing.mergeDisruptions(attemptRecord, reported), signal);
         } else {
-            sendReleased(local, clearPresumption(attemptRecord, signal.getReceiptsList()));
+            sendReleased(local, clearPresumption(local, attemptRecord, signal.getReceiptsList()));
         }
     }
 
@@ -363,7 +364,7 @@ record ReleaseHandler(
             return false;
         }
         if (!attemptRecord.getCreditPending()) {
-            clearPresumption(attemptRecord, List.of());
+            clearPresumption(local, attemptRecord, List.of());
         } else if (attemptRecord.getDisruptionsList().stream()
                 .anyMatch(known -> Disruptions.isWriteOff(known) && Disruptions.hasSameCause(known, writeOff))) {
             presumeCredits(
@@ -377,12 +378,12 @@ record ReleaseHandler(
     }
 
     /** The credit stays as it was presumed. The neighbour needs {@code receipts} to recover its own. */
-    private AttemptRecord clearPresumption(AttemptRecord credited, List<ByteString> receipts) {
+    private AttemptRecord clearPresumption(LocalAttempt local, AttemptRecord credited, List<ByteString> receipts) {
         if (!credited.getReleasePresumed()) {
             return credited;
         }
         AttemptRecord answered =
-                addReceipts(credited, receipts).clearReleasePresumed().build();
+                addReceipts(local, credited, receipts).clearReleasePresumed().build();
         log.append(LogRecord.newBuilder().setUpdatedAttemptRecord(answered));
         return answered;
     }
@@ -412,7 +413,7 @@ record ReleaseHandler(
         ReleaseReceipt.Builder receipt = local.isLast() ? describeCause(local, credited) : ReleaseReceipt.newBuilder();
         receipt.addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                 .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList());
-        credited = addReceipts(credited, answer.getReceiptsList())
+        credited = addReceipts(local, credited, answer.getReceiptsList())
                 .addReleaseReceipts(sealer.sealRelease(local.key(), receipt.build()))
                 .build();
         log.append(LogRecord.newBuilder().setCredit(createCreditRecord(local, credited)));
@@ -425,7 +426,7 @@ record ReleaseHandler(
                             createSignal(Signal.Type.RELEASED, local), credited.getDisruptionsList())
                     .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                     .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList())
-                    .addAllReceipts(credited.getReleaseReceiptsList())
+                    .addAllReceipts(sender.limitReceipts(local, credited.getReleaseReceiptsList()))
                     .build();
             log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
         }
@@ -434,7 +435,7 @@ record ReleaseHandler(
     /** A termination or {@code SUPERSEDE} precedes the upstream domains' releases, and they can recover those only from what this domain keeps. */
     private AttemptRecord storeLateRelease(LocalAttempt local, AttemptRecord released, Signal signal) {
         AttemptRecord.Builder updated =
-                addReceipts(released, signal.getReceiptsList()).clearAwaitsUpstreamRelease();
+                addReceipts(local, released, signal.getReceiptsList()).clearAwaitsUpstreamRelease();
         if (!released.getCreditPending()) {
             List<Disruption> merged =
                     Disruptions.merge(released.getDisruptionsList(), Disruptions.listDisruptions(signal));
@@ -456,9 +457,10 @@ record ReleaseHandler(
         return updated;
     }
 
-    private static AttemptRecord.Builder addReceipts(AttemptRecord released, List<ByteString> receipts) {
-        List<ByteString> allReceipts =
-                ReceiptSealer.limitSize(Stream.concat(released.getReleaseReceiptsList().stream(), receipts.stream())
+    private AttemptRecord.Builder addReceipts(LocalAttempt local, AttemptRecord released, List<ByteString> receipts) {
+        List<ByteString> allReceipts = sender.limitReceipts(
+                local,
+                Stream.concat(released.getReleaseReceiptsList().stream(), receipts.stream())
                         .distinct()
                         .toList());
         AttemptRecord.Builder builder = released.toBuilder();
@@ -482,7 +484,7 @@ record ReleaseHandler(
         boolean pending = released.getCreditPending() || !local.isLast();
         AttemptRecord attemptRecord = Billing.mergeDisruptions(
                 released.setCreditPending(pending)
-                        .addAllReleaseReceipts(ReceiptSealer.limitSize(receipts))
+                        .addAllReleaseReceipts(sender.limitReceipts(local, receipts))
                         .build(),
                 disruptions);
         // The last domain's receipt proves its credit.
@@ -526,7 +528,8 @@ record ReleaseHandler(
         Feed feed = replacement == null ? findFeed(record) : null;
         if (feed != null) {
             receipt.getFeedBuilder()
-                    .setIntent(feed.getIntent())
+                    .setIntent(ReducedIntents.reduceIntent(
+                            feed.getIntent(), record.getReservation().getLegId()))
                     .setChangedMs(feed.getChangedMs())
                     .setDeleted(feed.getDeleted());
         }

@@ -1,5 +1,6 @@
 package io.bwbroker.core.signalling;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.PeerSignal;
@@ -16,6 +17,7 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,19 @@ final class SignalSender {
                         .setDomain(next)
                         .build());
         return true;
+    }
+
+    /** As {@link ReceiptSealer#limitSize}, and reports what it omits. */
+    ReceiptList limitReceipts(LocalAttempt local, List<ByteString> receipts) {
+        ReceiptList kept = ReceiptSealer.limitSize(receipts);
+        if (kept.size() < receipts.size()) {
+            environment.logEvent(
+                    "receipts_omitted",
+                    local.getReservationId(),
+                    "omittedCount=" + (receipts.size() - kept.size())
+                            + " exceed the size limit; a restore of their domains cannot recover this record");
+        }
+        return kept;
     }
 
     /** Reports a signal that gets no answer. {@code local} is null if its attempt is malformed. */
