@@ -49,7 +49,7 @@ class LeavingTestCase(ClusterTestCase):
 
 
 class DownstreamWriteOffTest(LeavingTestCase):
-    def test_returning_neighbour_has_a_difference_and_terminates_its_allocation(self):
+    def test_returning_neighbour_frees_its_allocation_and_reconciles(self):
         feed = self.assert_confirmed(mbps=CAPACITY_MBPS)
         self.cluster.record.termination_sent_s[feed["reservation_id"]] = time.monotonic()
         signal_nodes(self.cluster.list_nodes("z"), SIGKILL)
@@ -65,11 +65,10 @@ class DownstreamWriteOffTest(LeavingTestCase):
 
         start_processes(self.cluster.list_nodes("z"))
         self.wait_for_connection("b", "z", True)
-        self.assertRegex(self.run_command("reconcile", expected_code=1), feed["reservation_id"] + " +missing credit")
+        wait_until("z has its credit", lambda: self.domains["z"].read_listing("credits"))
         self.assertEqual((self.get_peak_mbps("a-b"), self.get_peak_mbps("z-b")), (CAPACITY_MBPS, 0))
-        self.terminate_reservation("z", feed)
-        # The two credits have different billing times.
-        self.assertRegex(self.run_command("reconcile", expected_code=1), feed["reservation_id"] + " +altered credit")
+        self.assertEqual(self.domains["z"].read_listing("allocations"), [])
+        self.run_command("reconcile")
 
 
 class UpstreamWriteOffTest(LeavingTestCase):

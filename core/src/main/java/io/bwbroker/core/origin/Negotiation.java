@@ -5,6 +5,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.DecodedAttempt;
 import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.core.model.store.StoreKeys;
@@ -63,6 +64,9 @@ abstract class Negotiation extends Operation {
     private @Nullable Route availableBackup;
     /** Whether the routes of the latest selection were unreachable a moment ago. */
     private boolean recentlyUnreachable;
+
+    /** From then on each route is probed first. A hold would wait for the request's own aborted one, which counts as progress. */
+    private boolean allRoutesWereUnreachable;
     /** Whether no other route would be admitted, so that a refusal of {@code route} is final. */
     private boolean lastRoute;
 
@@ -78,12 +82,24 @@ abstract class Negotiation extends Operation {
 
         this.coordinator = coordinator;
 
-        this.reservation = reservation;
+        this.reservation = startAtTakeover(reservation, coordinator.getFeeds().findReplaced(reservation));
         this.search = search;
         this.permit = permit;
         this.deadline = deadline;
         this.startMs = coordinator.getMonotonicMs();
         this.route = coordinator.getLocalRoute();
+    }
+
+    /** {@code old} stays charged until its replacement arrives, and a group or a new leader takes a later arrival time than the plan. */
+    private static Reservation startAtTakeover(Reservation planned, @Nullable Reservation old) {
+        long arrivalS = planned.getArrivalMs() / 1000;
+        if (old == null || arrivalS <= old.getStartS()) {
+            return planned;
+        }
+        long takeoverS = Math.min(arrivalS, Math.min(old.getEndS(), planned.getEndS() - 1));
+        return takeoverS > planned.getStartS()
+                ? planned.toBuilder().setStartS(takeoverS).build()
+                : planned;
     }
 
     /** Sends the first signal along the current route. */
@@ -318,7 +334,12 @@ abstract class Negotiation extends Operation {
     private List<Disruption> listReplacedDisruptions() {
         ByteString key = StoreKeys.createReservationKey(
                 reservation.getCustomer(), reservation.getRequest().getReplaces());
-        return Objects.requireNonNull(coordinator.getLog().findReservation(key)).getDisruptionsList();
+        Reservation old = Objects.requireNonNull(coordinator.getLog().findReservation(key));
+        // The offer depends only on whether one overlaps, and the RELEASE brings them all.
+        return old.getDisruptionsList().stream()
+                .filter(outage -> Disruptions.overlaps(outage, old.getStartS(), old.getEndS()))
+                .limit(Disruptions.MAX_COUNT)
+                .toList();
     }
 
     private void recordObstacle(Signal signal) {
@@ -409,6 +430,7 @@ abstract class Negotiation extends Operation {
 
     private void retryUnreachableRoutes() {
         search.clearUnreachableBorders();
+        allRoutesWereUnreachable = true;
         followSelection(selectRoute(), true);
     }
 
@@ -417,7 +439,7 @@ abstract class Negotiation extends Operation {
     }
 
     private void followSelection(RouteSearch.Selection selection, boolean wasUnreachable) {
-        recentlyUnreachable = wasUnreachable;
+        recentlyUnreachable = wasUnreachable || allRoutesWereUnreachable;
         switch (selection) {
             case RouteSearch.Candidate(Route primary, Route backup) -> {
                 if (backup == null || backup.equals(availableBackup)) {

@@ -103,6 +103,9 @@ final class Release extends Operation {
             Reservation released = addCredits(Objects.requireNonNull(log.findReservation(key)), getAttemptRecord())
                     .setPhase(Reservation.Phase.RELEASED)
                     .build();
+            // First, because only an unfinished release is repeated after a failover.
+            new LegacyReplacements(coordinator)
+                    .terminateReplaced(released, getAttemptRecord().getReleaseReceiptsList());
             log.append(LogRecord.newBuilder().setReservation(released)).runWhenDurable(() -> {
                 finished = true;
                 coordinator.removeRelease(key);

@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
@@ -29,10 +30,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -340,11 +343,34 @@ final class Rerouter {
 
     /** Returns null while a transaction changes the feed. The next pass visits it again. */
     private @Nullable FeedState findUnlocked(FeedWatch watch) {
-        ByteString key = StoreKeys.createFeedKey(watch.getCustomer(), watch.getFeedId());
-        FeedState feed = coordinator.getState().findUndecidedChange(key) == null
-                ? FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId())
-                : null;
+        FeedState feed =
+                listOpenChanges(watch.getCustomer(), watch.getFeedId()).stream().allMatch(this::isStalledCommit)
+                        ? FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId())
+                        : null;
         return feed == null || coordinator.resumeRecoveredMembers(feed) != null ? null : feed;
+    }
+
+    private List<Reservation> listOpenChanges(String customer, String feedId) {
+        return coordinator.getState().listUndecidedChanges(StoreKeys.createFeedKey(customer, feedId)).stream()
+                .map(key -> Objects.requireNonNull(log.findReservation(key)))
+                .toList();
+    }
+
+    /** A commit has no deadline, so after this long it locks only the reservations that it ends. */
+    private boolean isStalledCommit(Reservation change) {
+        Transaction.Member member = coordinator.findMember(Reservations.createKey(change));
+        return Reservations.isCommitting(change)
+                && member != null
+                && scheduler.getMonotonicMs() - member.getTransaction().getStartMs() >= 2 * Limits.DEADLINE_MS;
+    }
+
+    private boolean isReleasedByOpenGroup(Reservation old) {
+        return listOpenChanges(old.getCustomer(), Reservations.getFeedId(old)).stream()
+                .map(Reservation::getGroupId)
+                .distinct()
+                .flatMap(groupId ->
+                        Stream.ofNullable(log.findGroup(StoreKeys.createGroupKey(old.getCustomer(), groupId))))
+                .anyMatch(group -> group.getReleasedRequestIdsList().contains(old.getRequestId()));
     }
 
     private @Nullable Reservation findCandidate(FeedState feed, Set<String> triedIds) {
@@ -352,6 +378,7 @@ final class Rerouter {
         return planner.listRerouteCandidates().stream()
                 .filter(old -> !triedIds.contains(old.getRequestId())
                         && coordinator.getState().findUndecidedReplacement(old) == null
+                        && !isReleasedByOpenGroup(old)
                         && !failures.mustFail(planner, old))
                 .findFirst()
                 .orElse(null);

@@ -101,6 +101,11 @@ public final class ReceiptSealer {
                 + MAX_GROUP_RECEIPT_BYTES;
     }
 
+    /** Returns false for the release receipt of a transit domain on afa51d9, which is shorter than any later one. */
+    public static boolean hasVersion(ByteString sealed) {
+        return sealed.size() >= HEADER_BYTES + TAG_BYTES && sealed.byteAt(0) == VERSION;
+    }
+
     public ByteString sealCommit(ByteString attempt, List<Offer> downstreamOffers, CommitReceipt receipt) {
         return sealReceipt(COMMIT_KIND, computeSubject(attempt, downstreamOffers), receipt);
     }
@@ -175,7 +180,7 @@ public final class ReceiptSealer {
 
     private <T extends MessageLite> @Nullable T openReceipt(
             byte kind, long subject, ByteString sealed, Parser<T> parser) {
-        if (sealed.size() < HEADER_BYTES + TAG_BYTES || sealed.byteAt(0) != VERSION) {
+        if (!hasVersion(sealed)) {
             return null;
         }
         byte[] content = sealed.toByteArray();

@@ -15,6 +15,7 @@ import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
 import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -138,6 +139,10 @@ public final class DomainState {
 
     public @Nullable ByteString findUndecidedChange(ByteString reservationKey) {
         return openReservations.findUndecidedChange(reservationKey);
+    }
+
+    public List<ByteString> listUndecidedChanges(ByteString key) {
+        return openReservations.listUndecidedChanges(key);
     }
 
     public @Nullable ByteString findUndecidedReplacement(Reservation reservation) {

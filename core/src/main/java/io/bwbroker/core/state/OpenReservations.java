@@ -74,6 +74,11 @@ public final class OpenReservations {
         return Iterables.getFirst(undecidedChanges.get(key), null);
     }
 
+    /** As {@link #findUndecidedChange}, but returns a copy of all keys. */
+    public List<ByteString> listUndecidedChanges(ByteString key) {
+        return List.copyOf(undecidedChanges.get(key));
+    }
+
     /** Returns the key of the open request that replaces {@code reservation}. */
     public @Nullable ByteString findUndecidedReplacement(Reservation reservation) {
         String requestId = reservation.getRequestId();

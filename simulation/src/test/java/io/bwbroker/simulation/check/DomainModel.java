@@ -2,6 +2,7 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.AttemptRecordKeys;
@@ -47,6 +48,9 @@ public final class DomainModel {
 
     /** Those whose outage the origin has recorded before their release. */
     final Set<String> impairedRequestIds = new HashSet<>();
+
+    /** Each a reroute and a stalled commit that it did not wait for. */
+    private final Set<Set<String>> concurrentRequestIds = new HashSet<>();
 
     private final String id;
     private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
@@ -272,6 +276,12 @@ public final class DomainModel {
             Outcomes.checkSuccessor(previous, reservation);
         }
         feeds.checkReservation(previous, reservation);
+        if (previous == null && reservation.getRequest().getReroute()) {
+            reservations.values().stream()
+                    .filter(Reservations::isCommitting)
+                    .forEach(stalled -> concurrentRequestIds.add(
+                            ImmutableSet.of(stalled.getRequestId(), reservation.getRequestId())));
+        }
         if (Reservations.isBooked(reservation) && reservation.getDisruptionsCount() > 0) {
             impairedRequestIds.add(reservation.getRequestId());
         }
@@ -299,6 +309,8 @@ public final class DomainModel {
                                 || !Reservations.isBooked(other)
                                 || isSameLeg(other, confirmed)
                                 || !Reservations.overlap(other, confirmed)
+                                || concurrentRequestIds.contains(
+                                        ImmutableSet.of(other.getRequestId(), confirmed.getRequestId()))
                                 || RequestChecker.areDiverse(other, confirmed),
                         "%s is not diverse from %s",
                         confirmed,

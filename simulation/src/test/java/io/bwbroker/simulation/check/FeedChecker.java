@@ -72,6 +72,11 @@ final class FeedChecker {
                 verify(
                         !Outcomes.isPending(other)
                                 || other.equals(reservation)
+                                || (reservation.getRequest().getReroute()
+                                        && other.getPhase() == Reservation.Phase.COMMITTING
+                                        && !other.getRequest()
+                                                .getReplaces()
+                                                .equals(reservation.getRequest().getReplaces()))
                                 || (!other.getGroupId().isEmpty()
                                         && other.getGroupId().equals(reservation.getGroupId())),
                         "%s and %s change one feed at once",

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +153,25 @@ class CreditTest {
 
         base.runForMs(3_100_000);
         assertDeliveredTime("feed", 1_800 - 2L * endedCount);
+    }
+
+    @Test
+    void revisionThatANewLeaderContinuesStartsAtTheTakeover() {
+        scenario.reserve("feed", scenario.createRequest(-60));
+        base.dropSignals("d1", "d0", Signal.Type.HELD);
+        FeedRevision revision = FeedRevision.newBuilder().setDurationS(3_700).build();
+        scenario.<GroupStatus>startCall(
+                "d0",
+                (broker, callback) -> broker.reviseFeed(CheckedClient.CUSTOMER, "feed", "longer", revision, callback));
+        base.runForMs(3_000);
+        base.federation
+                .getDomain("d0")
+                .crash(base.federation.getDomain("d0").getLeader().getIndex());
+
+        deliverAllSignals();
+
+        assertThat(scenario.getReservation("feed:longer").getStartS())
+                .isEqualTo(scenario.getReservation("feed").getReleasedAtS());
     }
 
     private void deliverAllSignals() {

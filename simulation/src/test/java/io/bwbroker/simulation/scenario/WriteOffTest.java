@@ -18,6 +18,7 @@ import io.bwbroker.proto.Signal;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -241,6 +242,38 @@ class WriteOffTest {
         scenario.restart("d3");
 
         assertThat(base.getCounts("d3").getCreditCount()).isEqualTo(16);
+    }
+
+    @Test
+    void stalledBackupBlocksNoReroute() {
+        WriteOffScenario parallel =
+                new WriteOffScenario(WriteOffScenario.createSpec().addLink("in2", "t", "d0", 10_000));
+        Reservation feed = parallel.reserve("feed", parallel.createRequest(0).setPath(BYPASS_PATH));
+        parallel.base.dropSignals("d0", "d1", Signal.Type.COMMIT);
+        parallel.startRequest("backup", parallel.createRequest(0).setDiverseFrom("feed"));
+
+        parallel.declareOutage("t", "cut", "in", feed.getStartS(), feed.getEndS());
+        parallel.base.runForMs(11_000);
+
+        assertThat(parallel.getReservation("feed").getReplacedBy()).startsWith("reroute-");
+        assertThat(parallel.getReservation("backup").getPhase()).isEqualTo(Phase.COMMITTING);
+    }
+
+    @Test
+    void requestWithSeveralRoutesToADeadCarrierIsRefusedInTime() {
+        FederationSpec spec = FederationSpec.createChain(2, 1, 6_000).addDomain("z", 1);
+        List.of("p", "q", "r")
+                .forEach(id -> spec.addDomain(id, 1)
+                        .addLink(id + "-in", id, "d1", 60_000)
+                        .addLink(id + "-out", id, "z", 60_000));
+        WriteOffScenario fanOut = new WriteOffScenario(spec);
+        fanOut.base.stop("z");
+        fanOut.base.runForMs(2_000);
+
+        fanOut.startRequest("feed", Scenario.createRequest("d0", "z", 6_000).toBuilder());
+        fanOut.base.runForMs(8_000);
+
+        assertThat(fanOut.getReservation("feed").getPhase()).isEqualTo(Phase.REFUSED);
     }
 
     private void stallCommit(String from, String to) {
