@@ -6,8 +6,8 @@
 
 **Options.** The median of the known clocks cannot decide between the two that remain of three.
 
-**Fix.** `MajorityClock` considers each clock that could be right if only a minority is wrong, and takes the one nearest to the verified time.
+**Fix.** `MajorityClock` considers each clock that could be right if only a minority is wrong, and takes the earliest that is not behind the verified time. Taking the nearest one let a clock win that was 70 s slow.
 
-**Cost.** None. After a failover the verified time lags by up to `horizonIntervalMs`, so between two clocks it can prefer one that is slow by less than twice that.
+**Cost.** None. After a failover the verified time lags by up to `horizonIntervalMs`, so between two clocks it can prefer one that is slow by less than that.
 
 **Test.** `FailoverTest.majorityTimeIgnoresOneWrongClockWhileAMemberIsDown` of the simulation.

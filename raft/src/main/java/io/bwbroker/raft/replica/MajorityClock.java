@@ -7,6 +7,9 @@ import java.util.OptionalLong;
 final class MajorityClock {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
+    /** How far a correct clock may be behind the reference time. */
+    private static final long MAX_DRIFT_MS = 2_000;
+
     private final ReplicaEnvironment environment;
     private final ReplicaClock clock;
     /** Each member's Unix time minus the local monotonic time, so that a local clock jump changes no other entry. */
@@ -42,13 +45,10 @@ final class MajorityClock {
         Arrays.sort(sortedOffsetsMs, 0, knownCount);
         // A clock can be right only if at most a minority is later, and at most a minority earlier.
         int maxWrongCount = offsetsMs.length - environment.getMajorityCount();
-        long timeMs = nowMs + sortedOffsetsMs[maxWrongCount];
-        for (int index = knownCount - 1 - maxWrongCount; index < maxWrongCount; index++) {
-            long candidateMs = nowMs + sortedOffsetsMs[index];
-            if (Math.abs(candidateMs - referenceTimeMs) < Math.abs(timeMs - referenceTimeMs)) {
-                timeMs = candidateMs;
-            }
+        int index = Math.min(knownCount - 1 - maxWrongCount, maxWrongCount);
+        while (index < maxWrongCount && nowMs + sortedOffsetsMs[index] < referenceTimeMs - MAX_DRIFT_MS) {
+            index++;
         }
-        return OptionalLong.of(timeMs);
+        return OptionalLong.of(nowMs + sortedOffsetsMs[index]);
     }
 }

@@ -37,7 +37,7 @@ public interface Replica extends AutoCloseable {
 
     Statistics getStatistics();
 
-    /** Returns the latest Unix time that a majority of the clocks has reached, if a majority is known. Where unknown clocks leave several candidates, it is the one nearest to {@code referenceTimeMs}. */
+    /** Returns the latest Unix time that a majority of the clocks has reached, if a majority is known. Where unknown clocks leave several candidates, it is the earliest that is not behind {@code referenceTimeMs}. */
     OptionalLong getMajorityTimeMs(long referenceTimeMs);
 
     /** Hands leadership to an up-to-date follower, if this node leads and is not the only member. */
