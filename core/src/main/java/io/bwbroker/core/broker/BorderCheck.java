@@ -147,7 +147,7 @@ final class BorderCheck {
 
     private boolean isWrittenOff() {
         Termination order = reader.log().findTermination(neighbourId);
-        return order != null && order.getComplete() && order.hasDisruption();
+        return order != null && order.getComplete() && order.hasDisruption() && !order.getReconnected();
     }
 
     private List<AttemptRecord> listRecentAttemptRecords() {

@@ -424,7 +424,12 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
-        handleCall(callback, (leader, call) -> leader.operators.changeConfig(actor, change, call));
+        handleCall(callback, (leader, call) -> {
+            leader.operators.changeConfig(actor, change, call);
+            if (change.hasPutDescriptor()) {
+                leader.terminations.writeOffOrphanedHolds();
+            }
+        });
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
@@ -181,6 +182,33 @@ public final class TerminationHandler {
     /** Continues the terminations and write-offs that an earlier leader has begun, or a recovery has returned. */
     public void resumeTerminations() {
         sweep.start();
+        writeOffOrphanedHolds();
+    }
+
+    /** Ends the holds of domains that are no neighbours any more. The owner of the last link had no hold when it removed it, so an {@code ABORT} was lost. */
+    public void writeOffOrphanedHolds() {
+        for (LoggedHold hold : state.getHolds().getLoggedHolds()) {
+            String upstreamId = hold.getUpstreamDomain();
+            if (!upstreamId.isEmpty()
+                    && !state.getConfig()
+                            .getTopology()
+                            .getNeighbours(state.getDomainId())
+                            .contains(upstreamId)) {
+                Disruption disruption = createDisruption("the border has no link any more")
+                        .setWrittenOffDomain(upstreamId)
+                        .build();
+                writeOffHold(
+                        "",
+                        parseAttempt(hold.getAttemptKey()),
+                        Disruptions.markUnconfirmed(disruption, hold.getLoad().startS()));
+            }
+        }
+    }
+
+    void writeOffHold(String actor, LocalAttempt local, Disruption disruption) {
+        participant.writeOffHold(local);
+        // An origin that has decided on this hold would otherwise repeat its COMMIT for good.
+        startTermination(actor, local, disruption);
     }
 
     /** Ends the write-off of a neighbour that has returned, and sends it the releases that it has missed. */

@@ -71,9 +71,7 @@ final class WriteOff {
             if (local.isOrigin()) {
                 notices.relayNotice(local, disruption);
             } else {
-                participant.writeOffHold(local);
-                // An origin that has decided on this hold would otherwise repeat its COMMIT for good.
-                terminations.startTermination(order.getActor(), local, disruption);
+                terminations.writeOffHold(order.getActor(), local, disruption);
             }
         }
         runAfterReplication(attempts.hasNext() ? () -> endAttempts(attempts) : this::endAllocations);

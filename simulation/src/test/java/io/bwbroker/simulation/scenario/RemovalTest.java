@@ -3,6 +3,7 @@ package io.bwbroker.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Reservation.Phase;
@@ -54,6 +55,25 @@ class RemovalTest {
         scenario.runForMs(delayMs);
 
         expectConflict(changeConfig("d0", ConfigChange.newBuilder().setRemoveDescriptor("d1")), "cross the border");
+    }
+
+    @Test
+    void importThatClosesABorderEndsItsHolds() {
+        scenario.dropSignals(envelope -> envelope.to().equals("d2") || envelope.matches("d2", "d1", Signal.Type.ABORT));
+        scenario.client.reserve(scenario.getLeader("d2"), "r", Scenario.createRequest("d2", "d0", 6_000));
+        scenario.runForMs(6_000);
+        assertThat(scenario.checked.model().countHolds()).isEqualTo(2);
+        assertThat(changeConfig("d2", ConfigChange.newBuilder().setRemoveLink("l1")))
+                .isInstanceOf(Reply.Success.class);
+
+        DomainConfig config =
+                scenario.getLeader("d2").getBroker().getLocalView().getConfig();
+        changeConfig(
+                "d1",
+                ConfigChange.newBuilder()
+                        .setPutDescriptor(DescriptorSerials.exportDescriptor("d2", config.getDirectory())));
+
+        assertThat(scenario.checked.model().countHolds()).isZero();
     }
 
     private Reply<DomainConfig> changeConfig(String domainId, ConfigChange.Builder change) {
