@@ -18,12 +18,15 @@ import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries disruptions to the origins of their attempts, and repeats them until an origin answers that it has recorded them. */
 public final class NoticeSender {
@@ -37,6 +40,9 @@ public final class NoticeSender {
     class Notice extends Outbox.AttemptEntry {
         final Disruption disruption;
         private final Sweep<?> source;
+
+        /** Whether the origin has recorded the outage that has replaced this withdrawn one. */
+        private boolean successorNoted;
 
         /** {@code source} finds the notice again. */
         Notice(LocalAttempt local, Disruption disruption, Sweep<?> source) {
@@ -73,6 +79,12 @@ public final class NoticeSender {
 
         @Override
         protected final void send() {
+            Disruption successor = successorNoted ? null : findSuccessor(local, disruption);
+            if (successor != null) {
+                // The origin would otherwise report the feed as restored between the two notices.
+                reader.log().runWhenAllDurable(() -> relayNotice(local, successor));
+                return;
+            }
             if (!Disruptions.isTermination(disruption)) {
                 relayOutageCopy(local, disruption);
             }
@@ -255,6 +267,7 @@ public final class NoticeSender {
                             .build());
             return;
         }
+        resumeWithdrawals(local, disruption);
         NoticeKey key = new NoticeKey(local, disruption);
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
@@ -264,6 +277,43 @@ public final class NoticeSender {
         } else if (notice != null && disruption.getUnconfirmed()) {
             notice.onRequestPending();
         }
+    }
+
+    /** Returns the outage that a {@code PUT} has declared in place of {@code disruption}, if that affects {@code local}. */
+    private @Nullable Disruption findSuccessor(LocalAttempt local, Disruption disruption) {
+        return streamOtherVersions(disruption)
+                .filter(outage -> !outage.hasWithdrawnAtS())
+                .map(outage -> Disruptions.createDisruption(state.getDomainId(), outage))
+                .filter(successor -> fitsPath(local, successor, local.index())
+                        && Disruptions.overlaps(
+                                successor,
+                                local.attempt().getStartS(),
+                                local.attempt().getEndS()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Sends the withdrawals that have waited for the origin to record {@code successor}. */
+    private void resumeWithdrawals(LocalAttempt local, Disruption successor) {
+        for (Outage outage : streamOtherVersions(successor).toList()) {
+            Notice withdrawal = notices.get(new NoticeKey(local.key(), state.getDomainId(), outage.getSerial()));
+            if (withdrawal != null
+                    && !withdrawal.successorNoted
+                    && successor.equals(findSuccessor(local, withdrawal.disruption))) {
+                withdrawal.successorNoted = true;
+                scheduler.enqueue(withdrawal::send);
+            }
+        }
+    }
+
+    /** Returns this domain's other outages with the ID of {@code disruption}. */
+    private Stream<Outage> streamOtherVersions(Disruption disruption) {
+        List<Outage> outages = state.getConfig().getMessage().getOutagesList();
+        return outages.stream()
+                .filter(own -> own.getSerial() == disruption.getSerial()
+                        && own.getLink().equals(disruption.getLink()))
+                .flatMap(own -> outages.stream()
+                        .filter(other -> other.getId().equals(own.getId()) && other.getSerial() != own.getSerial()));
     }
 
     static Signal.Builder createSignal(Signal.Type type, LocalAttempt local, Disruption disruption) {

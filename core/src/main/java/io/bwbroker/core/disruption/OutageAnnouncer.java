@@ -95,8 +95,11 @@ final class OutageAnnouncer {
 
     /** An empty {@code originId} stands for every origin. */
     void announce(List<Outage> outages, String originId) {
-        outages.forEach(outage -> waitingTasks.add(new Task(outage, originId)));
-        startWaitingTasks();
+        // An origin keeps a notice, so a deposed leader must not announce a change that is then lost.
+        reader.log().runWhenAllDurable(() -> {
+            outages.forEach(outage -> waitingTasks.add(new Task(outage, originId)));
+            startWaitingTasks();
+        });
     }
 
     /** Outages that are in force go first, and withdrawn ones leave them a sweep. */

@@ -286,7 +286,17 @@ public final class FeedEditor {
             replacePrimary(old, member);
         } else {
             // A change of the extra time must not move or resize what precedes it.
-            fitInterval(earlier == null ? member : earlier);
+            fitInterval(
+                    earlier == null || old == null
+                            ? member
+                            : earlier.toBuilder()
+                                    .setStartS(startS)
+                                    .setEndS(Math.min(old.getStartS(), endS))
+                                    .build());
+        }
+        if (startS <= arrivalS && intent.getStartS() < startS && startS < intent.getEndS()) {
+            // A revision that moves the start of a running feed keeps the reservation that began earlier.
+            intent.setStartS(startS);
         }
         if (member.getStartS() <= endS && member.getEndS() > startS) {
             // Time that the leg lacked before, as after a termination, is not time that this request gives up.
