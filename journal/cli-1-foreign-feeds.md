@@ -18,3 +18,6 @@ refused or released, which is still a guess.
 
 **Test.** `SyncIT`: `keepsAnUnrelatedFeedWithTheSameIdAtAnotherOrigin`, `releasesNothingFromAnExcerptWithASimilarName` and
 `releasesNoRowWhoseIdLooksLikeARetry`; and `SyncModelIT`.
+
+A model reviewer showed that `Fixtures (final).csv` then lost its earlier schedule unless it had its results file. An earlier name now counts if it has
+every letter and digit of the file name. Otherwise an excerpt cannot be told from the original, and the sync names `--schedule`.

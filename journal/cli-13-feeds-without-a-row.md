@@ -14,3 +14,6 @@ reservation that `book` has requested, which never changes.
 first sync wherever it has a value.
 
 **Test.** `SyncIT`: `keepsAChangeInAGroupOfMoreThan128Reservations` and `keepsAChangeOfAFeedOfAnEarlierRelease`.
+
+A model reviewer showed that a group which had just fitted then got 413. Such a group is sent again without the label and the preconditions
+(`SyncIT.booksAGroupWhoseLabelsLeaveNoRoomForTheAppliedRows`).

@@ -13,8 +13,8 @@ preconditions `expected_changed_by`, `expected_start` and `expected_end`, so a c
 keeps a feed's `book.` labels unless the new labels have one.
 
 **Wrong guess and limits.** The first fix told a moved feed from an early start by the bounds of its reservations. `SyncModelIT` refuted that, since a
-revision clips them; the extensions that were bought now decide. A later start that is combined with more extra time than it removes is read as a
-move. An origin of `adc90eb` rejects the preconditions, and gets the revision without them. A release has no precondition, so a change of the old feed
+revision clips them; the extensions that were bought now decide. A later start that is combined with more extra time than it removes is read as a move
+once a revision has replaced the extension. An origin of `adc90eb` rejects the preconditions, and gets the revision without them. A release has no precondition, so a change of the old feed
 in the midst of a move to another origin is lost.
 
 If an origin has gone silent during the question, the agreed plan is applied without a second comparison.

@@ -13,3 +13,6 @@ disagree are an error.
 four hours or end before 03:00. That rejects `23:00-03:00` also where the offset is meant.
 
 **Test.** `PublishedSheetTest`: `readsTheInterval`, `rejectsAnUnclearInterval` and `readsTheZoneOfASelectedHeading`.
+
+**Wrong guess.** The first fix also took a bare abbreviation for a zone. A model reviewer showed that `End incl. ET` and `EST. END` then booked New York
+time. Such a word now only causes an error where it would change the time.

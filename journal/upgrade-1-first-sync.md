@@ -12,6 +12,6 @@ the old sync had released as deleted was never booked again.
 anything; `release` releases both. A released feed without `book.row` counts as deleted if the previous results lack its row.
 
 **Options and limits.** Merging the feeds in the migration would miss the stores that `adc90eb` has already converted. Until the two are joined,
-`extend` extends only the primary. Without a results file, the returning row is reported as `released`, and nothing is bought.
+`extend` extends the backup in a request of its own. Without a results file, the returning row is reported as `released`, and nothing is bought.
 
 **Test.** `SyncIT`: `keepsAPrimaryThatAfa51d9HasBookedAgainBesideItsBackup` and `booksARowAgainOnlyIfAnEarlierReleaseHasReleasedItAsDeleted`.

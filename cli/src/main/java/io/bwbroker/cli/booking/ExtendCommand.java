@@ -62,14 +62,23 @@ public final class ExtendCommand extends CustomerCommand {
         List<Feed> feeds = selectFeeds(federation);
         Set<String> refusals = new TreeSet<>();
         feeds.stream()
-                .filter(feed -> !hasInheritedExtension(federation, feed))
+                .filter(feed -> !isSeparateBackup(feed, feeds) && !hasInheritedExtension(federation, feed))
                 .collect(Collectors.groupingBy(
                         Feed::origin,
                         TreeMap::new,
                         Collectors.mapping(Feed::feedId, Collectors.toCollection(TreeSet::new))))
                 .forEach((origin, feedIds) -> extendFeeds(federation.getClient(origin), feedIds, revision)
-                        .forEach(refusal -> refusals.add(
-                                "Refused at " + origin + ": " + ReservationPrinter.describeRefusal(refusal))));
+                        .forEach(refusal -> refusals.add(describeRefusal(origin, refusal))));
+        for (Feed feed : feeds) {
+            if (refusals.isEmpty() && isSeparateBackup(feed, feeds)) {
+                String backupId = Lookups.listBookedParts(feed, true).getFirst().requestId();
+                Optional.ofNullable(federation
+                                .getClient(feed.origin())
+                                .extend(feed.feedId() + RowFeeds.BACKUP_SUFFIX + ":" + name, backupId, extraTime)
+                                .refusal())
+                        .ifPresent(refusal -> refusals.add(describeRefusal(feed.origin(), refusal)));
+            }
+        }
         printFeeds(
                 federation,
                 feeds.stream().flatMap(feed -> federation.getClient(feed.origin()).getFeed(feed.feedId()).stream()),
@@ -89,7 +98,8 @@ public final class ExtendCommand extends CustomerCommand {
         }
         if (!ids.isEmpty()) {
             return ids.stream()
-                    .map(createResolver(federation)::resolveReference)
+                    .map(createResolver(federation)::resolveReferences)
+                    .flatMap(List::stream)
                     .map(reference -> requireFeed(federation.getClient(reference.origin()), reference.requestId()))
                     .distinct()
                     .toList();
@@ -103,6 +113,20 @@ public final class ExtendCommand extends CustomerCommand {
             throw new CommandException("every feed with that label is released, or ended over 15 minutes ago");
         }
         return feeds;
+    }
+
+    private static String describeRefusal(String origin, Refusal refusal) {
+        return "Refused at " + origin + ": " + ReservationPrinter.describeRefusal(refusal);
+    }
+
+    /** Returns whether afa51d9 has booked the primary of {@code feed} again as another of {@code feeds}. A revision would buy it once more. */
+    private static boolean isSeparateBackup(Feed feed, List<Feed> feeds) {
+        return !RowFeeds.hasPrimary(feed)
+                && !Lookups.listBookedParts(feed, true).isEmpty()
+                && feeds.stream()
+                        .anyMatch(other -> other.origin().equals(feed.origin())
+                                && RowFeeds.getFirstRetryId(other.feedId())
+                                        .equals(Lookups.createRetryId(feed.feedId(), 1)));
     }
 
     /** A sync carries extra time over when it books a row's feed at another origin, or again after a termination. */

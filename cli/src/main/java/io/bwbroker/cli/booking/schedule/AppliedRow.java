@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.bwbroker.cli.booking.Lookups;
+import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.booking.RowLabel.Lineage;
 import io.bwbroker.cli.support.text.Labels;
@@ -111,10 +112,15 @@ record AppliedRow(RowLabel label) {
                     ? Comparators.max(ifResized, Comparators.min(ifMoved, history.computeMaxExtraTime(feed)))
                     : ifMoved;
         }
-        List<Instant> ends = Lists.transform(Lookups.listBookedParts(feed, false), Reservation::end);
+        List<Reservation> parts = Lookups.listBookedParts(feed, false);
+        // A move would have replaced what follows the applied end.
+        boolean onlyExtended = parts.stream()
+                .filter(part -> part.end().isAfter(label.end()))
+                .allMatch(part -> part.replaces() == null && !RowFeeds.isSyncRequest(part));
         // A feed that a sync has booked again while on air also starts after its row.
-        boolean resized =
-                !feed.start().isAfter(feed.createdAt()) || (ifMoved.isNegative() && ends.contains(label.end()));
+        boolean resized = !feed.start().isAfter(feed.createdAt())
+                || (Lists.transform(parts, Reservation::end).contains(label.end())
+                        && (ifMoved.isNegative() || onlyExtended));
         return resized ? ifResized : ifMoved;
     }
 

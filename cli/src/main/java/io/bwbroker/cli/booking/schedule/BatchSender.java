@@ -5,6 +5,7 @@ import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.ReservationPrinter;
 import io.bwbroker.cli.booking.ReserveCommand;
 import io.bwbroker.cli.booking.RowFeeds;
+import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Batch;
 import io.bwbroker.cli.booking.schedule.BookingPlan.Step;
 import io.bwbroker.cli.booking.schedule.BookingResult.Outcome;
@@ -40,6 +41,8 @@ import java.util.stream.IntStream;
 final class BatchSender {
     /** Bounds the retries of a long chain of changes, each of which needs the capacity that the next one frees. */
     private static final int MAX_CHANGE_ROUNDS = 8;
+
+    private static final int CONTENT_TOO_LARGE_STATUS = 413;
 
     private final FederationClient federation;
     private final boolean sync;
@@ -182,6 +185,9 @@ final class BatchSender {
         try {
             return sendGroup(batch, origin, true);
         } catch (RejectedException failure) {
+            if (failure.getStatusCode() == CONTENT_TOO_LARGE_STATUS) {
+                return sendGroup(removeAppliedRows(batch), origin, false);
+            }
             boolean changed = batch.streamFeeds()
                     .anyMatch(feed -> feed.origin().equals(batch.origin()) && hasChanged(feed, origin));
             // An origin that runs adc90eb rejects the preconditions as unknown fields.
@@ -191,6 +197,19 @@ final class BatchSender {
             outdated.compareAndSet(false, changed);
             throw failure;
         }
+    }
+
+    /** Makes room in a group whose own labels nearly fill a request. {@link LegacyRows} recovers the rows from the reservations. */
+    private static Batch removeAppliedRows(Batch batch) {
+        List<Step> steps = batch.steps().stream()
+                .map(step -> new Step(
+                        step.row(),
+                        step.target().withLabel(RowLabel.NAME, "none"),
+                        step.backupTarget().withLabel(RowLabel.NAME, "none"),
+                        step.feed(),
+                        step.repairs()))
+                .toList();
+        return new Batch(batch.origin(), batch.grouped(), steps, batch.releases());
     }
 
     /** Returns whether {@code feed} was released, or changed by a customer's call, since it was read. */

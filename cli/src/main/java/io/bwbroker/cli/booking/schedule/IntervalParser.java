@@ -100,6 +100,7 @@ final class IntervalParser {
             Instant instant = start != null && dateInherited
                     ? resolveEndWithoutDate(start, time, zone)
                     : timeParser.resolveTime(date, time, zone);
+            checkHeadingAbbreviation(column, date, time, zone);
             Bound bound = new Bound(instant, date, time, zone);
             if (row.getValue(header.getIndex(column)).display() == Row.Display.TIME_ONLY) {
                 checkHiddenDate(row, dateColumn, bound, start);
@@ -107,6 +108,21 @@ final class IntervalParser {
             earlierBounds.add(bound);
             return bound;
         });
+    }
+
+    /** Throws if a word in the heading of {@code column} can be a zone, and would give another time than {@code zone}. */
+    private void checkHeadingAbbreviation(Column column, LocalDate date, TimeText time, @Nullable String zone)
+            throws InvalidValueException {
+        String abbreviation =
+                time.zone() == null && header.isSelectedByOption(column) && !zonesByColumn.containsKey(column)
+                        ? Zones.findAbbreviationInHeading(header.getBaseName(column))
+                        : null;
+        if (abbreviation != null
+                && !timeParser.resolveTime(date, time, abbreviation).equals(timeParser.resolveTime(date, time, zone))) {
+            throw new InvalidValueException(
+                    "is ambiguous: %s in its heading can be a time zone; put it in brackets if it is one, or else rename the column",
+                    abbreviation);
+        }
     }
 
     /** Throws if the cell of {@code bound}, which shows only a time of day, stores another day than the sheet shows. */

@@ -33,6 +33,9 @@ final class ScheduleFinder {
     private final String fileHash;
     private final String prefix;
     private final String legacyPrefix;
+    /** Whether {@code legacyPrefix} has every letter and digit of the file name, so that no excerpt can share it. */
+    private final boolean legacyPrefixComplete;
+
     private final Supplier<Set<String>> formerFeedKeys;
 
     /** {@code ownResults} are those in the file's default results file. Several files may share that of {@code --results}. */
@@ -53,6 +56,7 @@ final class ScheduleFinder {
         // The hash keeps two files apart whose names differ only in what stem has lost. Earlier releases had none.
         this.prefix = stem + (stem.equals(exactStem) ? "" : "+" + fileHash) + "@";
         this.legacyPrefix = stem + "@";
+        this.legacyPrefixComplete = countAlphanumerics(stem) == countAlphanumerics(exactStem);
         this.formerFeedKeys = Suppliers.memoize(() -> ownResults.fetchDeletedFeeds().stream()
                 .map(BookedFeeds::createKey)
                 .collect(Collectors.toSet()));
@@ -84,7 +88,7 @@ final class ScheduleFinder {
         List<String> names =
                 listNames(rowIds.stream().flatMap(booked::streamPresentFeeds).map(Feed::labels));
         List<String> sameStemNames = (sync && names.isEmpty() ? fetchNamesOfRefusedRows() : names)
-                .stream().filter(name -> name.startsWith(prefix)).toList();
+                .stream().filter(this::hasOwnPrefix).toList();
         if (sameStemNames.size() == 1) {
             return sameStemNames.getFirst();
         }
@@ -99,9 +103,17 @@ final class ScheduleFinder {
     /** Returns whether the file has had the row of {@code feed}, which is of the schedule {@code name}. */
     private boolean wasInFile(Feed feed, String name) {
         String addedBy = RowLabel.getLineage(feed.labels()).fileHash();
-        return (addedBy.isEmpty() ? name.startsWith(prefix) : addedBy.equals(fileHash))
+        return (addedBy.isEmpty() ? hasOwnPrefix(name) : addedBy.equals(fileHash))
                 || (name.startsWith(addedBy.isEmpty() ? legacyPrefix : prefix)
                         && formerFeedKeys.get().contains(BookedFeeds.createKey(feed)));
+    }
+
+    private boolean hasOwnPrefix(String name) {
+        return name.startsWith(prefix) || (legacyPrefixComplete && name.startsWith(legacyPrefix));
+    }
+
+    private static long countAlphanumerics(String text) {
+        return text.codePoints().filter(Character::isLetterOrDigit).count();
     }
 
     private List<String> fetchNamesOfRefusedRows() {

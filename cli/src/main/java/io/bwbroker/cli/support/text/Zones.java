@@ -36,17 +36,23 @@ public final class Zones {
 
     private static final List<String> SHARED_ABBREVIATIONS = List.of("CST", "CDT", "PST");
 
-    /** Abbreviations count only in capitals, since some are also words. */
     private static final Pattern HEADING_ZONE = Pattern.compile(
-            "(?i:(?:UTC|GMT)(?: ?[+-]\\d[\\d:]*)?)(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+"
-                    + "|(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z])");
+            "(?i:(?:UTC|GMT)(?: *[+-] *\\d[\\d:]*)?)(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
+    private static final Pattern HEADING_ABBREVIATION =
+            Pattern.compile("(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z.])");
 
     private Zones() {}
 
-    /** Returns the zone that a column's heading such as "Start UTC*" or "KO CET" names, or null. */
+    /** Returns the zone that a column's heading such as "Start UTC*" or "KO GMT - 5" certainly names, or null. */
     public static @Nullable String findZoneInHeading(String heading) {
-        Matcher zone = HEADING_ZONE.matcher(heading.replace(".", ""));
-        return zone.find() ? zone.group() : null;
+        Matcher zone = HEADING_ZONE.matcher(heading.replace(".", "").replaceAll("[\u2212\u2013]", "-"));
+        return zone.find() ? zone.group().replace(" ", "") : null;
+    }
+
+    /** Returns a word of {@code heading} that can be a zone or something else, as ET is also extra time, or null. */
+    public static @Nullable String findAbbreviationInHeading(String heading) {
+        Matcher abbreviation = HEADING_ABBREVIATION.matcher(heading);
+        return abbreviation.find() ? abbreviation.group() : null;
     }
 
     /** Reads {@code localTime} in the zone that {@code zoneText} names, or if that is null, in {@code defaultZone}. */

@@ -205,14 +205,26 @@ class PublishedSheetTest {
         assertThatThrownBy(() -> parseText(createText.apply("\""))).hasMessageContaining("a quotation mark in row 2");
     }
 
-    @Test
-    void readsTheZoneOfASelectedHeading() throws IOException {
-        headingsByColumn = Map.of(Column.START, "KO CET");
+    @ParameterizedTest
+    @CsvSource({
+        "KO GMT - 5, 20",
+        "KO UTC\u22125, 20",
+        "KO Asia/Tokyo, 06",
+        "EST. START, 15",
+        "KO WET, 15",
+        "KO CET,",
+        "KO incl. ET,"
+    })
+    void readsTheZoneOfASelectedHeading(String heading, String expectedHour) throws IOException {
+        headingsByColumn = Map.of(Column.START, heading);
 
-        assertThat(parseText(FEED_HEADER + "KO CET,hours\nm1,a,b,6,2028-02-19 15:00,2")
-                        .getFirst()
-                        .start())
-                .isEqualTo("2028-02-19T14:00:00Z");
+        List<ScheduleRow> rows = parseText(FEED_HEADER + heading + ",hours\nm1,a,b,6,2028-02-19 15:00,2");
+
+        if (expectedHour == null) {
+            assertThat(errors.listMessages()).singleElement().asString().contains("in its heading can be a time zone");
+        } else {
+            assertThat(rows.getFirst().start()).isEqualTo("2028-02-19T" + expectedHour + ":00:00Z");
+        }
     }
 
     @Test

@@ -151,6 +151,7 @@ class SyncIT extends SyncFixture {
         "included, 19:00, 21:00, 19:00, 21:30, 19:00, 21:30",
         "early, 18:00, 21:00, 19:00, 21:15, 18:00, 21:45",
         "shortened, 19:00, 20:00, 18:30, 21:00, 18:30, 20:30",
+        "late, 19:15, 21:00, 19:00, 22:00, 19:15, 22:30",
         "advanced, 18:00, 20:00, 15:00, 17:00, 15:00, 17:30",
         "distant, 08:00, 10:00, 19:00, 21:15, 19:00, 21:45"
     })
@@ -353,8 +354,15 @@ class SyncIT extends SyncFixture {
                 .contains("0 to release", "2 confirmed", "credits: 0.00");
         assertThat(listFeeds("split")).hasSize(2);
 
+        runCommand(0, "extend extra split --duration 30m");
+        runCommand(0, "extend extra split --duration 30m");
+        assertThat(listFeeds("split"))
+                .flatExtracting(SyncFixture::describeLegs)
+                .hasSize(2)
+                .allMatch(leg -> leg.endsWith(getTime("21:30").toString()));
+
         runSync(0, "", addBackup(createRow("split", "10:00", "12:00")));
-        assertLegs("split", "10:00", "12:00", "primary", "backup");
+        assertLegs("split", "10:00", "12:30", "primary", "backup");
     }
 
     @Test
@@ -498,6 +506,18 @@ class SyncIT extends SyncFixture {
         assertThat(runCommand(2, "book " + file + " --sync --yes")).contains("not UTF-8");
 
         assertThat(getFeed("encoded").labels()).containsEntry("match", "K\u00F6ln");
+    }
+
+    @Test
+    void booksAGroupWhoseLabelsLeaveNoRoomForTheAppliedRows() throws Exception {
+        Path file = writeFile(
+                "season",
+                IntStream.range(0, 256)
+                        .mapToObj(index -> createRow("full-" + index) + ("," + "x".repeat(230)).repeat(3))
+                        .toArray(String[]::new));
+        Files.writeString(file, Files.readString(file).replace(HEADER, HEADER + ",a,b,c"));
+
+        assertThat(runCommand(0, "book " + file + " --group-by match")).contains("256 confirmed");
     }
 
     private void assertLegs(String id, String start, String end, String... roles) {
