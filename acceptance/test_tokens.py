@@ -92,3 +92,34 @@ class TokenTest(unittest.TestCase):
                 output = process.stdout.read()
         self.assertEqual(process.returncode, 0, output)
         self.assertEqual(json.loads(manifest_file.read_text())["domains"][0]["operator_token"], expected_token)
+
+
+class RestoredTokenTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = Cluster(create_topology([create_domain("a", 1, 1000, 1000)], []))
+        self.addCleanup(self.cluster.close)
+        self.cluster.start_nodes()
+        self.domain = self.cluster.domains["a"]
+        self.backup_file = self.cluster.work_directory / "backup"
+
+    def check_command(self, *arguments):
+        result = self.cluster.run_command(*arguments)
+        self.assertEqual(result.returncode, 0, result.stdout)
+
+    def assert_restore_excludes_first_token(self):
+        self.cluster.nodes[0].kill_process()
+        self.check_command("carrier", "restore", self.backup_file, "--replace-data")
+        self.check_command("cluster", "up", "--no-wait")
+        self.check_command("carrier", "token", "list")
+        self.assertEqual(call_operator(self.domain, "GET", "tokens").status, 401)
+
+    def test_token_that_was_rotated_after_the_backup_stays_revoked(self):
+        self.check_command("carrier", "backup", self.backup_file)
+        self.check_command("carrier", "token", "rotate", "second")
+        self.assert_restore_excludes_first_token()
+
+    def test_token_that_was_revoked_before_the_backup_stays_revoked(self):
+        token = call_operator(self.domain, "POST", "tokens", {}).body["token"]
+        self.assertEqual(self.domain.send_request("DELETE", "/v1/domain/tokens/operator", token).status, 200)
+        self.backup_file.write_text(self.domain.send_request("GET", "/v1/domain/backup", token).text)
+        self.assert_restore_excludes_first_token()

@@ -4,13 +4,11 @@ import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.ClusterManifest.Node;
 import io.bwbroker.cli.support.CommandException;
 import io.bwbroker.cli.support.nodes.DomainWriter;
-import io.bwbroker.core.model.names.Tokens;
 import io.bwbroker.node.backup.Backup;
 import io.bwbroker.node.backup.RestorePosition;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.proto.CaCertificates;
 import io.bwbroker.proto.ConfigChange;
-import io.bwbroker.proto.Credential;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
@@ -72,10 +70,11 @@ final class RestoreCommand implements Callable<Integer> {
             }
             Instant now = Instant.now();
             LogPosition position = computePosition(backup, now);
-            for (ConfigChange change :
-                    listChanges(backup.getState().getConfig().getMessage(), descriptor, nodes, now)) {
+            for (ConfigChange change : listChanges(backup.getState().getConfig().getMessage(), descriptor, nodes)) {
                 backup.changeConfig(change, now);
             }
+            new RestoredTokens(carrier, backup, now)
+                    .updateTokens(nodes.getFirst().bootstrapFile());
             backup.suspendAdmission(!keepsAdmitting);
             // All old state goes first, so that an interrupted restore never leaves both kinds.
             for (Path dataDirectory : usedDirectories) {
@@ -128,9 +127,8 @@ final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    /** The directory's addresses, CAs and operator token may be newer than the backup's, and the domain needs them. */
-    private List<ConfigChange> listChanges(
-            DomainConfig config, DomainDescriptor descriptor, List<NodeConfig> nodes, Instant now) {
+    /** The directory's addresses and CAs may be newer than the backup's, and the domain needs them. */
+    private List<ConfigChange> listChanges(DomainConfig config, DomainDescriptor descriptor, List<NodeConfig> nodes) {
         List<ConfigChange.Builder> changes = new ArrayList<>();
         for (NodeConfig node : nodes) {
             NodeAddress address = DomainWriter.toAddress(node.getLocalMember());
@@ -142,14 +140,6 @@ final class RestoreCommand implements Callable<Integer> {
         if (!descriptor.getCaCertificatesList().equals(certificates)) {
             changes.add(ConfigChange.newBuilder()
                     .setSetCaCertificates(CaCertificates.newBuilder().addAllCertificates(certificates)));
-        }
-        String tokenHash = Tokens.hashToken(carrier.readDomain().operatorToken());
-        if (config.getCredentialsList().stream()
-                .noneMatch(credential -> credential.getTokenSha256().equals(tokenHash))) {
-            changes.add(ConfigChange.newBuilder()
-                    .setAddCredential(Credential.newBuilder()
-                            .setId("operator-restored-" + now.getEpochSecond())
-                            .setTokenSha256(tokenHash)));
         }
 
         return changes.stream().map(ConfigChange.Builder::build).toList();

@@ -2,7 +2,10 @@ package io.bwbroker.cli.carrier;
 
 import io.bwbroker.cli.support.ClusterManifest.Domain;
 import io.bwbroker.cli.support.CommandException;
+import io.bwbroker.core.model.names.Tokens;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +62,14 @@ final class TokenCommand {
             throws IOException {
         try (var _ = carrier.acquireLock()) {
             String oldId = findCurrentTokenId(carrier);
-            writeTokens(
-                    carrier,
-                    requestToken(carrier, id, null),
-                    carrier.readDomain().customerTokens());
+            String token = requestToken(carrier, id, null);
+            Files.writeString(
+                    carrier.getFiles().getReplacedTokensFile(),
+                    Tokens.hashToken(carrier.readDomain().operatorToken()) + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND,
+                    StandardOpenOption.SYNC);
+            writeTokens(carrier, token, carrier.readDomain().customerTokens());
             carrier.call("DELETE", "tokens", oldId, null);
             System.out.println("cluster.json has the operator token " + id + ". Revoked " + oldId + ".");
         }
@@ -112,7 +119,7 @@ final class TokenCommand {
                 .asText();
     }
 
-    private static void writeTokens(Carrier carrier, String operatorToken, Map<String, String> customerTokens)
+    static void writeTokens(Carrier carrier, String operatorToken, Map<String, String> customerTokens)
             throws IOException {
         Domain domain = carrier.readDomain();
         carrier.writeDomain(new Domain(

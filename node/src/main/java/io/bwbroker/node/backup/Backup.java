@@ -88,6 +88,12 @@ public final class Backup implements AutoCloseable {
         applyRecord(LogRecord.newBuilder().setConfigChange(entry));
     }
 
+    public void readHistory(Consumer<History> reader) {
+        try (StoreSnapshot snapshot = scratch.getStore().openSnapshot()) {
+            reader.accept(new History(snapshot));
+        }
+    }
+
     /** Makes the restored domain recover from its neighbours before it admits anything. */
     public void suspendAdmission(boolean awaitsOperator) {
         applyRecord(RollbackGuard.createRestoreRecord(awaitsOperator));

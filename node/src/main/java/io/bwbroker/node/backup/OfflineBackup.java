@@ -2,6 +2,8 @@ package io.bwbroker.node.backup;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Preconditions;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.raft.replica.OfflineReplica;
@@ -10,6 +12,7 @@ import io.bwbroker.raft.storage.ReplicaStore;
 import io.bwbroker.raft.storage.StoreSnapshot;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 
@@ -24,7 +27,19 @@ public final class OfflineBackup {
      */
     public static void writeBackup(String domainId, Path dataDirectory, OutputStream output) throws IOException {
         Preconditions.checkState(ReplicaDirectory.hasState(dataDirectory), "data directory %s is empty", dataDirectory);
-        try (OfflineReplica replica = new OfflineReplica(dataDirectory);
+        // Opening a directory converts the formats of an earlier release, which could then no longer start on it.
+        Path copy = Files.createTempDirectory("bwbroker-data-");
+        try {
+            ReplicaDirectory.copyState(dataDirectory, copy);
+            writeBackupOfCopy(domainId, dataDirectory, copy, output);
+        } finally {
+            MoreFiles.deleteRecursively(copy, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private static void writeBackupOfCopy(String domainId, Path dataDirectory, Path copy, OutputStream output)
+            throws IOException {
+        try (OfflineReplica replica = new OfflineReplica(copy);
                 ScratchStore scratch = new ScratchStore()) {
             Preconditions.checkState(
                     replica.isComplete(),

@@ -13,11 +13,13 @@ import io.bwbroker.raft.storage.RocksStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,6 +118,23 @@ public final class ReplicaDirectory implements AutoCloseable {
         try (Closer resources = Closer.create()) {
             acquireLock(dataDirectory, resources);
             moveState(dataDirectory, dataDirectory.resolve(name));
+        }
+    }
+
+    /** @throws IllegalStateException if another process uses {@code dataDirectory} */
+    public static void copyState(Path dataDirectory, Path targetDirectory) throws IOException {
+        try (Closer resources = Closer.create()) {
+            acquireLock(dataDirectory, resources);
+            for (Path part : STATE_DIRECTORIES.stream()
+                    .map(dataDirectory::resolve)
+                    .filter(Files::exists)
+                    .toList()) {
+                try (Stream<Path> paths = Files.walk(part, FileVisitOption.FOLLOW_LINKS)) {
+                    for (Path path : paths.toList()) {
+                        Files.copy(path, targetDirectory.resolve(dataDirectory.relativize(path)));
+                    }
+                }
+            }
         }
     }
 

@@ -30,4 +30,9 @@ public record DomainDirectory(Path path) {
     public Path getFirstStartMarker(String nodeId) {
         return getNodeDirectory(nodeId).resolve("first-start");
     }
+
+    /** Has the hash of each operator token that a rotation has replaced, one a line, so that a restore revokes it again. */
+    public Path getReplacedTokensFile() {
+        return path.resolve("replaced-tokens");
+    }
 }
