@@ -6,7 +6,7 @@ import unittest
 
 from acceptance.cluster import Cluster, pause_nodes, run_command
 from acceptance.operator_calls import call_operator
-from acceptance.times import format_time
+from acceptance.times import format_time, wait_until
 from acceptance.topologies import create_topology
 from acceptance.topology import create_domain, create_link, create_site
 
@@ -58,3 +58,8 @@ class SingleBorderTest(unittest.TestCase):
         options = ("--source", "venue", "--destination", "site-a", "--gbps", 1, "--duration", "1h", "feed")
         result = run_command("reserve", *options, "--customer", "jelvane", "--dir", copy)
         self.assertEqual(result.returncode, 0, result.stdout)
+
+    def test_ended_reservation_is_released_across_a_closed_border(self):
+        self.assertEqual(self.origin.call_until_final("PUT", "feed", BODY | {"duration_s": 2}).status, 201)
+        wait_until("the link is removed", lambda: call_operator(self.origin, "DELETE", "links/ab").status == 200)
+        self.assertEqual(self.origin.call_until_final("DELETE", "feed").status, 200)

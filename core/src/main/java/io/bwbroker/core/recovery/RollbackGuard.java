@@ -34,6 +34,7 @@ public final class RollbackGuard implements SignalFilter {
     private final DomainState state;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
+    private final ClockGuard clockGuard;
     private final Coordinator coordinator;
     private final SessionTable sessions;
     private final StartupGate gate;
@@ -70,9 +71,10 @@ public final class RollbackGuard implements SignalFilter {
         this.environment = environment;
         this.sessions = sessions;
         dropOwnHoldsIfSuspended();
+        this.clockGuard = clockGuard;
         coordinator = new Coordinator(state, log, reader, scheduler, clockGuard, environment, options, this);
         Participant participant = coordinator.getParticipant();
-        BorderChannel channel = new BorderChannel(environment);
+        BorderChannel channel = new BorderChannel(environment, clockGuard);
         BorderRecords records = new BorderRecords(state.getDomainId(), state.getHeader());
         RecoveredReplacements replacements = new RecoveredReplacements(state, log);
         ReservationRebuilder reservations = new ReservationRebuilder(coordinator);
@@ -161,6 +163,7 @@ public final class RollbackGuard implements SignalFilter {
     }
 
     public void onBorderMessage(String neighbourId, Signal signal) {
+        clockGuard.recordNeighbourTime(signal.getVerifiedTimeS());
         BorderMessage message = BorderChannel.decodeMessage(signal);
         switch (message.getKindCase()) {
             case EVIDENCE -> detector.onEvidence(neighbourId, message.getEvidence());

@@ -260,11 +260,22 @@ record ReleaseHandler(
                             .build());
         } else if (local.isLast()) {
             appendCredit(local, attemptRecord, Signal.getDefaultInstance());
+        } else if (isBorderClosed(local.getDownstreamDomain())) {
+            presumeCredits(local, attemptRecord);
+            return;
         }
         if (!local.isLast() && writeOff == null) {
             sender.reportIfUnreachable(local);
             sendRelease(local, attemptRecord);
         }
+    }
+
+    /** The owner of the last link has no allocation across a closed border, and no signal crosses it. */
+    private boolean isBorderClosed(String domainId) {
+        return !state.getConfig()
+                .getTopology()
+                .getNeighbours(state.getDomainId())
+                .contains(domainId);
     }
 
     /** Only the origin knows whether a request behind a written-off neighbour ends with 410, and so whether its credit is the whole price. */

@@ -76,7 +76,23 @@ public final class ClockGuard {
         return plausible ? claimedS : timeS;
     }
 
-    private long getVerifiedMs() {
+    /**
+     * Makes up for downtime at once if the domain's clocks agree with a neighbour's verified time. Unlike its clocks, that time cannot
+     * have stepped together with this domain's.
+     */
+    public void recordNeighbourTime(long neighbourVerifiedS) {
+        environment.getMajorityTimeMs().ifPresent(timeMs -> {
+            long leadMs = timeMs - getVerifiedMs();
+            if (leadMs > MAX_SKEW_S * 1000
+                    && neighbourVerifiedS >= timeMs / 1000 - MAX_SKEW_S
+                    && neighbourVerifiedS <= timeMs / 1000 + MAX_SKEW_S) {
+                offsetMs += leadMs;
+                log.append(LogRecord.newBuilder().setVerifiedTimeS(timeMs / 1000));
+            }
+        });
+    }
+
+    public long getVerifiedMs() {
         return offsetMs + scheduler.getMonotonicMs();
     }
 

@@ -20,6 +20,7 @@ import io.bwbroker.simulation.federation.Scheduler;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -183,6 +184,19 @@ class ClockTest {
                     assertThat(credit.getAmountMicros()).isGreaterThan(6_000_000);
                     assertThat(credit.getDownstreamMicros()).isZero();
                 });
+    }
+
+    @Test
+    void neighboursVerifiedTimeMakesUpForDowntime() {
+        Scenario scenario = Scenario.startChain();
+        scenario.reserve("r", 6_000);
+        SimulatedDomain domain = scenario.federation.getDomain("d1");
+        IntStream.range(0, domain.getNodeCount()).forEach(domain::crash);
+        scenario.runForMs(2 * HOUR_MS);
+
+        scenario.finishAndExpect("r", Phase.CONFIRMED);
+
+        assertThat(lowerCapacity(scenario)).isInstanceOf(Reply.Success.class);
     }
 
     private static Reply<DomainConfig> lowerCapacity(Scenario scenario) {
