@@ -9,7 +9,6 @@ import io.bwbroker.node.backup.RestorePosition;
 import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.proto.CaCertificates;
 import io.bwbroker.proto.ConfigChange;
-import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
 import io.bwbroker.raft.replica.ReplicaDirectory;
@@ -70,7 +69,7 @@ final class RestoreCommand implements Callable<Integer> {
             }
             Instant now = Instant.now();
             LogPosition position = computePosition(backup, now);
-            for (ConfigChange change : listChanges(backup.getState().getConfig().getMessage(), descriptor, nodes)) {
+            for (ConfigChange change : listChanges(descriptor, nodes)) {
                 backup.changeConfig(change, now);
             }
             new RestoredTokens(carrier, backup, now)
@@ -128,7 +127,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     /** The directory's addresses and CAs may be newer than the backup's, and the domain needs them. */
-    private List<ConfigChange> listChanges(DomainConfig config, DomainDescriptor descriptor, List<NodeConfig> nodes) {
+    private List<ConfigChange> listChanges(DomainDescriptor descriptor, List<NodeConfig> nodes) {
         List<ConfigChange.Builder> changes = new ArrayList<>();
         for (NodeConfig node : nodes) {
             NodeAddress address = DomainWriter.toAddress(node.getLocalMember());
