@@ -108,7 +108,10 @@ public final class NoticeSender {
 
         @Override
         protected final List<String> getDomains() {
-            return super.getDomains().subList(0, local.index() + 1);
+            // The origin answers a termination only when the whole path has released.
+            return Disruptions.isTermination(disruption)
+                    ? super.getDomains()
+                    : super.getDomains().subList(0, local.index() + 1);
         }
 
         @Override

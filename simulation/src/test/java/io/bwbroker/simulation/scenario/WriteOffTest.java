@@ -22,6 +22,7 @@ import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -274,6 +275,24 @@ class WriteOffTest {
         fanOut.base.runForMs(8_000);
 
         assertThat(fanOut.getReservation("feed").getPhase()).isEqualTo(Phase.REFUSED);
+    }
+
+    @Test
+    void terminationsTowardADeadCarrierEvictNoOutageNotice() {
+        Reservation feed = scenario.reserve("feed", Scenario.createRequest("d0", "d1", 1).toBuilder());
+        IntStream.range(0, 8)
+                .forEach(index -> scenario.reserve(
+                        "far" + index, scenario.createRequest(600).setMbps(1)));
+        base.stop("d2");
+        IntStream.range(0, 8).forEach(index -> scenario.startTermination("d1", "far" + index));
+        base.runForMs(5_000);
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        scenario.declareOutage("d1", "cut", "d1-destination", feed.getStartS(), feed.getEndS());
+
+        base.deliverAllSignals();
+        base.runForMs(3_000);
+
+        assertThat(scenario.getReservation("feed").getDisruptionsCount()).isOne();
     }
 
     private void stallCommit(String from, String to) {

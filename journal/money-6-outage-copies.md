@@ -1,0 +1,17 @@
+# money-6: a termination without the origin lost an outage's credit
+
+**Found by** a model tester of feeds.
+
+**Symptom.** The terminating carrier and those beyond kept the price of the outage.
+
+**Cause.** Only the origin stored a reservation's outages.
+
+**Options.** Deferring the credit is exact, but leaves none for as long as the origin is down. A copy that needs an answer would never end toward an earlier
+release.
+
+**Fix.** The owner sends a copy of each notice to the last domain, which adds its copies to such a release.
+
+**Cost and limits.** One record in the last domain for each notice. A copy that is lost in a failover is not repeated once the origin has answered. An earlier
+release logs it as a rejected signal.
+
+**Test.** `CreditTest.terminationWithoutTheOriginCreditsAnEndedOutage`.
