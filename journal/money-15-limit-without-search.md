@@ -12,12 +12,13 @@ were held, and tried no other route. The quote and the purchase draw independent
 | Give each member the whole limit | Right only for one member. |
 | After an excess, abort the holds and search with quotes | Chosen. |
 
-**Fix.** `CostLimit` holds a feed's limits in one group, and `CostSearch` lets each member look for a cheaper route that is diverse from the best routes of the other legs.
+**Fix.** `CostLimit` holds a feed's limits in one group, and `CostSearch` lets each member look for a cheaper route. If that displaces another leg, it looks for a route of that leg within what was saved.
 The group is then held again on those routes. A search that a deadline or an unreachable carrier ends gives that reason instead of `price`. The same code serves
 `max_cost_micros` (console-5, console-9).
 
 **Cost.** Nothing without a limit or within it. After an excess: one aborted round of holds, and at least one round of quotes.
 
-**Limit.** The search changes one reservation at a time. If a primary and its backup would both have to move, each to a route that is no cheaper or that the other uses, it misses the pair.
+**What failed first.** The first search moved one reservation at a time, on the guess that crossing pairs of routes are rare. A model tester of this fix showed 6 of 16 quoted
+bookings refused on such a topology, where `adc90eb` had refused none because its console fixed the path. `bothLegsMoveIfNeitherCanAlone` covers that.
 
 **Test.** `CostLimitTest`, and `desk/quoted_extension_refused_for_price.py` on real nodes.

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.routing.Exclusions;
 import io.bwbroker.core.model.routing.Route;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Offer;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cheaper routes for a group whose votes exceed a {@link CostLimit}. It only quotes, so it holds and records nothing. Each
- * member of such a feed looks for a cheaper route that is diverse from the best routes of its primaries and backups, until the feed is within
- * its limit or no member has one.
+ * member of such a feed looks for a cheaper route, and then for other routes of the legs that this displaces, until the feed is within its
+ * limit or no member has one.
  */
 final class CostSearch {
     private static final class Part {
@@ -53,21 +54,31 @@ final class CostSearch {
         }
     }
 
-    private final class PartQuote extends Negotiation {
-        private final Part part;
-        private final CostLimit limit;
-        private final RouteSearch routeSearch;
+    /**
+     * The search for a route of {@code part}, as one step of an improvement that began with a cheaper route of {@code owner}.
+     *
+     * @param moves the routes that the earlier steps have found
+     * @param previous the step that continues once this one has no route left
+     */
+    private record Step(
+            CostLimit limit,
+            Part owner,
+            Part part,
+            Map<Part, Reservation> moves,
+            RouteSearch search,
+            @Nullable Step previous) {}
 
-        PartQuote(Part part, CostLimit limit, RouteSearch routeSearch) {
+    private final class PartQuote extends Negotiation {
+        private final Step step;
+
+        PartQuote(Step step) {
             super(
                     CostSearch.this.coordinator,
-                    limitPrice(part),
-                    routeSearch,
+                    limitPrice(step.part, step.moves),
+                    step.search,
                     CostSearch.this.permit,
                     CostSearch.this.deadline);
-            this.part = part;
-            this.limit = limit;
-            this.routeSearch = routeSearch;
+            this.step = step;
         }
 
         @Override
@@ -82,32 +93,35 @@ final class CostSearch {
 
         @Override
         void onRouteAvailable(OpenSignal answered, List<Offer> offers) {
-            part.cancelQuote();
-            long excessMicros = computeExcessMicros(limit);
-            Reservation previous = part.best;
-            part.best = addReplacedCredit(createPricedOutcome(offers).build(), offers);
-            if (computeExcessMicros(limit) < excessMicros) {
-                deadline.recordProgress();
-                part.diverseParts.stream()
-                        .filter(listParts(limit)::contains)
-                        .forEach(other -> startSearch(other, limit));
-                startSearch(part, limit);
-            } else {
-                part.best = previous;
-                routeSearch.excludeDomainSequence(getRoute());
-                startQuote(part, limit, routeSearch);
+            step.owner.cancelQuote();
+            step.search.excludeDomainSequence(getRoute());
+            Map<Part, Reservation> moves = new LinkedHashMap<>(step.moves);
+            moves.put(step.part, addReplacedCredit(createPricedOutcome(offers).build(), offers));
+            if (computeExcessMicros(step.limit, moves) >= computeExcessMicros(step.limit, Map.of())) {
+                startQuote(step);
+                return;
             }
-            checkOutcome(limit);
+            Part displaced = findDisplacedPart(moves);
+            if (displaced == null) {
+                applyMoves(step.limit, moves);
+            } else {
+                RouteSearch search = listParts(step.limit).contains(displaced)
+                        ? createSearch(displaced, displaced.diverseParts, moves)
+                        : null;
+                startQuote(search == null ? step : new Step(step.limit, step.owner, displaced, moves, search, step));
+            }
         }
 
         @Override
         void finishRefused(Reservation refused, boolean byOrigin) {
             Refusal.Reason reason = refused.getRefusal().getReason();
-            part.quote = null;
+            step.owner.quote = null;
             if (reason == Refusal.Reason.TIMEOUT || reason == Refusal.Reason.UNREACHABLE) {
-                part.interruption = refused.getRefusal();
+                step.owner.interruption = refused.getRefusal();
+            } else if (step.previous != null) {
+                startQuote(step.previous);
             }
-            checkOutcome(limit);
+            checkOutcome(step.limit);
         }
     }
 
@@ -155,7 +169,9 @@ final class CostSearch {
             partsByRequestId.computeIfAbsent(member.reservation.getRequestId(), _ -> new Part(member)).best =
                     addReplacedCredit(vote.accepted().build(), vote.offers());
         }
-        limits.stream().filter(limit -> computeExcessMicros(limit) > 0).forEach(exceededLimits::add);
+        limits.stream()
+                .filter(limit -> computeExcessMicros(limit, Map.of()) > 0)
+                .forEach(exceededLimits::add);
         return exceededLimits.isEmpty();
     }
 
@@ -193,38 +209,73 @@ final class CostSearch {
     private void startSearch(Part part, CostLimit limit) {
         part.cancelQuote();
         part.interruption = null;
-        if (part.best.getPathCount() == 0 || RequestResolver.hasFixedPath(part.member.reservation)) {
-            return;
+        RouteSearch search = createSearch(part, List.of(), Map.of());
+        if (search != null) {
+            search.excludeDomainSequence(Reservations.getRoute(part.best));
+            startQuote(new Step(limit, part, part, Map.of(), search, null));
         }
-        List<Route> diverseRoutes = part.diverseParts.stream()
-                .map(other -> Reservations.getRoute(other.best))
-                .toList();
+    }
+
+    /** Returns null if {@code part} cannot take another route. */
+    private @Nullable RouteSearch createSearch(Part part, List<Part> avoidedParts, Map<Part, Reservation> moves) {
+        if (part.best.getPathCount() == 0 || RequestResolver.hasFixedPath(part.member.reservation)) {
+            return null;
+        }
+        List<Route> avoidedRoutes =
+                avoidedParts.stream().map(other -> getMovedRoute(other, moves)).toList();
         try {
             RouteSearch search = coordinator
                     .getResolver()
-                    .createRouteSearch(part.member.reservation, diversity, diverseRoutes, false);
-            search.excludeDomainSequence(Reservations.getRoute(part.best));
+                    .createRouteSearch(part.member.reservation, diversity, avoidedRoutes, false);
             part.proposedRoutes.forEach(search::excludeRoute);
-            startQuote(part, limit, search);
+            return search;
         } catch (InvalidInputException _) {
-            // A site or link of the member has left the directory, so it has no other route.
+            // A site or link of the member has left the directory.
+            return null;
         }
     }
 
     /** The quote starts in a task of its own, because it may be refused at once. */
-    private void startQuote(Part part, CostLimit limit, RouteSearch search) {
-        PartQuote quote = new PartQuote(part, limit, search);
-        part.quote = quote;
+    private void startQuote(Step step) {
+        PartQuote quote = new PartQuote(step);
+        step.owner.quote = quote;
         coordinator.getScheduler().enqueue(() -> {
-            if (part.quote == quote) {
+            if (step.owner.quote == quote) {
                 coordinator.startNegotiation(quote);
             }
         });
     }
 
+    /** Returns a part that has not moved and is no longer diverse from one that has, or null. */
+    private static @Nullable Part findDisplacedPart(Map<Part, Reservation> moves) {
+        for (Part moved : moves.keySet()) {
+            Exclusions exclusions = Exclusions.NONE.withRoute(getMovedRoute(moved, moves));
+            for (Part other : moved.diverseParts) {
+                if (!moves.containsKey(other) && !exclusions.allowsRoute(getMovedRoute(other, moves))) {
+                    return other;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static Route getMovedRoute(Part part, Map<Part, Reservation> moves) {
+        return Reservations.getRoute(moves.getOrDefault(part, part.best));
+    }
+
+    private void applyMoves(CostLimit limit, Map<Part, Reservation> moves) {
+        deadline.recordProgress();
+        moves.forEach((part, priced) -> part.best = priced);
+        listParts(limit).stream()
+                .filter(part ->
+                        moves.containsKey(part) || part.diverseParts.stream().anyMatch(moves::containsKey))
+                .forEach(part -> startSearch(part, limit));
+        checkOutcome(limit);
+    }
+
     private void checkOutcome(CostLimit limit) {
         List<Part> parts = listParts(limit);
-        if (computeExcessMicros(limit) == 0) {
+        if (computeExcessMicros(limit, Map.of()) == 0) {
             parts.forEach(Part::cancelQuote);
             exceededLimits.remove(limit);
             if (exceededLimits.isEmpty()) {
@@ -242,20 +293,28 @@ final class CostSearch {
                     cause.member,
                     interruption == null ? Refusal.Reason.PRICE : interruption.getReason(),
                     "",
-                    limit.describeExcess(listBest(limit))
+                    limit.describeExcess(listBest(limit, Map.of()))
                             + (interruption == null
                                     ? ""
                                     : ", and a cheaper route may exist: " + interruption.getDetail()));
         }
     }
 
-    /** Returns the member with the highest price limit at which a route can still be cheaper than its best. */
-    private Reservation limitPrice(Part part) {
+    /** Returns the member with the highest price limit at which a route, together with {@code moves}, can still be an improvement. */
+    private Reservation limitPrice(Part part, Map<Part, Reservation> moves) {
         Reservation member = part.member.reservation;
         Reservation old = coordinator.getFeeds().findReplaced(member);
         long maxMicros = LongMath.saturatedAdd(
                 part.best.getTotalMicros() - 1,
                 old == null ? 0 : old.getTotalMicros() - part.best.getReplacedCreditMicros());
+        for (Map.Entry<Part, Reservation> move : moves.entrySet()) {
+            Reservation best = move.getKey().best;
+            long addedCreditMicros =
+                    Math.max(0, move.getValue().getReplacedCreditMicros() - best.getReplacedCreditMicros());
+            maxMicros = LongMath.saturatedAdd(
+                    LongMath.saturatedAdd(maxMicros, addedCreditMicros),
+                    best.getTotalMicros() - move.getValue().getTotalMicros());
+        }
         ReservationRequest request = Requests.getEffective(member);
         return member.toBuilder()
                 .setEffectiveRequest(request.toBuilder()
@@ -276,12 +335,14 @@ final class CostSearch {
                         .build();
     }
 
-    private long computeExcessMicros(CostLimit limit) {
-        return limit.computeExcessMicros(listBest(limit));
+    private long computeExcessMicros(CostLimit limit, Map<Part, Reservation> moves) {
+        return limit.computeExcessMicros(listBest(limit, moves));
     }
 
-    private List<Reservation> listBest(CostLimit limit) {
-        return listParts(limit).stream().map(part -> part.best).toList();
+    private List<Reservation> listBest(CostLimit limit, Map<Part, Reservation> moves) {
+        return listParts(limit).stream()
+                .map(part -> moves.getOrDefault(part, part.best))
+                .toList();
     }
 
     private List<Part> listParts(CostLimit limit) {

@@ -4,14 +4,18 @@ import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
 import static io.bwbroker.simulation.scenario.FeedScenario.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.simulation.federation.FederationSpec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +112,44 @@ class CostLimitTest {
             assertThat(group.getReservationsList())
                     .extracting(member -> member.getPath(0))
                     .containsExactlyInAnyOrder("a", "b");
+        }
+    }
+
+    /** The two crossing routes are expensive, and each blocks a cheap route of the other leg. */
+    @Test
+    void bothLegsMoveIfNeitherCanAlone() {
+        FederationSpec spec = new FederationSpec();
+        for (String id : List.of("d0", "a", "b", "x", "y", "z")) {
+            spec.addDomain(id, 1).editTerms(id).setPricing(Pricing.newBuilder().setSetupFeeMicros(100));
+        }
+        for (String id : List.of("d0-a", "d0-b", "a-x", "a-y", "b-x", "b-y", "x-z", "y-z")) {
+            spec.addLink(id, id.split("-", 2)[0], id.split("-", 2)[1], Scenario.CAPACITY_MBPS);
+        }
+        Map.of("x", "b", "y", "a")
+                .forEach((id, neighbour) -> spec.editTerms(id)
+                        .getPricingBuilder()
+                        .addRatesBuilder()
+                        .setNeighbour(neighbour)
+                        .setMicrosPerGbpsHour(3_600));
+        Scenario scenario = new Scenario(spec, BrokerOptions.DEFAULT, Set.of());
+
+        for (int index = 0; index < PURCHASE_COUNT; index++) {
+            ReservationRequest.Builder request =
+                    createRequest().setStartS(START_S + 3_600L * index).setMaxCostMicros(400);
+            String feedId = "feed" + index;
+            var call = scenario.client.reserveGroup(
+                    scenario.getLeader("d0"),
+                    feedId,
+                    new TreeMap<>(Map.of(
+                            feedId,
+                            request.build(),
+                            feedId + ":backup",
+                            request.setDiverseFrom(feedId).build())));
+            scenario.runForMs(1_000);
+
+            assertThat(call.getValue().getCostMicros())
+                    .as("%s", call.getValue())
+                    .isEqualTo(800);
         }
     }
 
