@@ -15,3 +15,6 @@ reroute of a feed with a recovered commit behind a dead carrier.
 commit.
 
 **Test.** `WriteOffTest.stalledBackupBlocksNoReroute`.
+
+**Changed checks.** `FeedChecker` forbade any two open changes of a feed, which is the lock that this fix lifts. It now allows a reroute beside a commit that replaces another
+reservation. `DomainModel` does not require that pair to be diverse, because the commit's path is decided and the reroute does not see it. Neither checks the 8 s.

@@ -14,3 +14,6 @@ it.
 **Cost and limits.** `RELEASED` is larger. An outage that only the release brings has no `impaired` event, which the simulation now accepts.
 
 **Test.** `CreditTest.releaseCollectsTheOutageWhoseNoticeItOvertakes` and `releaseCollectsTheTerminationWhoseNoticeItOvertakes`.
+
+**Changed checks.** `DisruptionChecker` requires `impaired` only for an outage that the origin recorded before the release, because a released reservation cannot become impaired.
+`DomainModel` lets a credited attempt record gain disruptions, because the upstream domains recover their credits from them. Its times and amounts must still not change.

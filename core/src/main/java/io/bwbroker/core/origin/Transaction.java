@@ -71,6 +71,8 @@ final class Transaction {
                 }
             } else if (answer.getType() == Signal.Type.COMMITTED) {
                 markCommitted();
+            } else if (answer.getType() == Signal.Type.DISRUPTED) {
+                writeOff(this, answer.getDisruptions(0));
             }
         }
 
@@ -251,6 +253,9 @@ final class Transaction {
 
     void inheritDecision() {
         inherited = true;
+        if (writeOffWithSibling()) {
+            return;
+        }
         for (Member member : members) {
             member.openSignal(coordinator.parseAttempt(member.reservation), Signal.Type.COMMIT);
         }
@@ -354,7 +359,22 @@ final class Transaction {
         return byteCount;
     }
 
+    /** A recovery returns the members of a group singly. Returns true, and ends these too, if a write-off has ended another one. */
+    private boolean writeOffWithSibling() {
+        Disruption writeOff = group == null
+                ? null
+                : Reservations.findWriteOff(
+                        coordinator.getFeeds().listReservations(group.getCustomer(), group.getRequestIdsList()));
+        if (writeOff != null && Reservations.isCommitting(members.getFirst().reservation)) {
+            writeOff(members.getFirst(), writeOff);
+        }
+        return writeOff != null;
+    }
+
     private void confirm() {
+        if (inherited && writeOffWithSibling()) {
+            return;
+        }
         Member first = members.getFirst();
         Reservation open = coordinator.getState().findOpenReservation(first.key);
         if (group == null && !Feeds.isChange(first.reservation) && open != null) {
@@ -395,7 +415,7 @@ final class Transaction {
             writeOffUndecided(cause);
             return;
         }
-        if (coordinator.getState().findOpenReservation(cause.key) == null) {
+        if (!writeOff.getUnconfirmed() && coordinator.getState().findOpenReservation(cause.key) == null) {
             // A recovery has returned it, so its client has almost certainly seen 201. The repeated notice terminates
             // it.
             cause.markCommitted();
@@ -407,7 +427,7 @@ final class Transaction {
             // From its start on, so that every charge is credited in full.
             Reservation.Builder abandoned = getCurrent(member)
                     .setNeverConfirmed(true)
-                    .addDisruptions(writeOff.toBuilder().setStartS(Math.min(nowS, member.reservation.getStartS())));
+                    .addDisruptions(Disruptions.markUnconfirmed(writeOff, member.reservation.getStartS()));
             member.reservation = Release.begin(log, abandoned.build(), nowS).build();
         }
         log.appendAtomically(() -> members.forEach(

@@ -84,6 +84,16 @@ record RecordAdopter(
         }
         if (existing == null && record.receipt().hasGroup()) {
             groups.recordMember(record);
+            Disruption writeOff = record.isReleased() ? null : groups.findWriteOff(record);
+            if (writeOff != null) {
+                return adoptRecord(
+                        record.withWriteOff(writeOff, environment.getDomainTimeMs() / 1000),
+                        unscannedNeighbours,
+                        standsAlone);
+            }
+            if (groups.awaitSiblings(record, unscannedNeighbours)) {
+                return new Obstacle("a write-off may have ended its group", /* isConflict= */ false);
+            }
         }
         if (existing == null && !standsAlone && replacements.awaitReplacedAttemptRecord(record)) {
             return new Obstacle("the reservation that it replaces is not recovered", /* isConflict= */ false);

@@ -1,22 +1,29 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.GroupReceipt;
 import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,9 @@ final class RecoveredGroups {
     private final ReservationRebuilder reservations;
     /** The receipts of the decided members that await their votes, by attempt. */
     private final Map<ByteString, CommitReceipt> receiptsByAttempt = new HashMap<>();
+
+    /** The keys of the replacements that wait in {@link #awaitSiblings}. */
+    private final Set<ByteString> waitingKeys = new HashSet<>();
 
     RecoveredGroups(
             LeaderLog log, BrokerEnvironment environment, BorderRecords records, ReservationRebuilder reservations) {
@@ -70,6 +80,47 @@ final class RecoveredGroups {
         if (!updated.equals(stored)) {
             log.append(LogRecord.newBuilder().setGroup(updated));
         }
+    }
+
+    /** Returns the write-off that has ended a sibling of {@code record}, if that is a replacement, or else null. Other members end when they resume. */
+    @Nullable
+    Disruption findWriteOff(VerifiedRecord record) {
+        return Reservations.findWriteOff(listSiblingKeys(record).stream()
+                .flatMap(key -> Stream.ofNullable(log.findReservation(key)))
+                .toList());
+    }
+
+    /** Returns true if {@code record} must not release what it replaces yet, because a scan may still return a written-off sibling. */
+    boolean awaitSiblings(VerifiedRecord record, Set<String> unscannedNeighbours) {
+        Attempt attempt = record.local().attempt();
+        ByteString ownKey = StoreKeys.createReservationKey(attempt.getCustomer(), attempt.getRequestId());
+        waitingKeys.add(ownKey);
+        // A revision that is adopted after a later change of its feed would set the wrong intent.
+        boolean waits = !record.isReleased()
+                && !record.receipt().getReservation().hasIntent()
+                && !unscannedNeighbours.isEmpty()
+                && listSiblingKeys(record).stream().anyMatch(key -> {
+                    Reservation sibling = log.findReservation(key);
+                    return !waitingKeys.contains(key)
+                            && (sibling == null || sibling.getPhase() == Reservation.Phase.UNDECIDED);
+                });
+        if (!waits) {
+            waitingKeys.remove(ownKey);
+        }
+        return waits;
+    }
+
+    /** Returns the keys of all members of the group of {@code record}, or none unless it is a replacement. */
+    private List<ByteString> listSiblingKeys(VerifiedRecord record) {
+        Group group = record.getAttemptContext().getReplacedAttempt().isEmpty()
+                ? null
+                : findGroup(record.local().attempt(), record.receipt());
+        return group == null
+                        || !group.getRequestIdsList()
+                                .contains(record.local().attempt().getRequestId())
+                ? List.of()
+                : Lists.transform(
+                        group.getRequestIdsList(), id -> StoreKeys.createReservationKey(group.getCustomer(), id));
     }
 
     /** Asks for the votes on the held member {@code local}. Returns false if no recovered sibling shows that it was decided. */

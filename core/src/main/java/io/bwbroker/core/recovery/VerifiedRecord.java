@@ -2,8 +2,10 @@ package io.bwbroker.core.recovery;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import java.util.List;
@@ -39,6 +41,23 @@ record VerifiedRecord(
         return ownRelease.getAbandoned()
                 ? AttemptContext.getDefaultInstance()
                 : receipt.hasContext() ? receipt.getContext() : local.context();
+    }
+
+    /** Returns this unreleased record of the origin as {@code writeOff} ends it at {@code timeS}, with 410 and a full credit. */
+    VerifiedRecord withWriteOff(Disruption writeOff, long timeS) {
+        return new VerifiedRecord(
+                local,
+                receipt,
+                downstreamOffers,
+                commitReceipts,
+                List.of(timeS),
+                List.of(receipt.getOffer().getPriceMicros()),
+                releaseReceipts,
+                ReleaseReceipt.newBuilder()
+                        .addDisruptions(Disruptions.markUnconfirmed(
+                                writeOff, local.attempt().getStartS()))
+                        .setAbandoned(true)
+                        .build());
     }
 
     boolean isCredited() {

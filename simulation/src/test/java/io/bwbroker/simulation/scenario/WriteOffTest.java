@@ -146,6 +146,41 @@ class WriteOffTest {
     }
 
     @Test
+    void restoreBooksNoMemberOfAWrittenOffGroup() {
+        scenario.reserve("old", scenario.createRequest(600).setPath(BYPASS_PATH));
+        Snapshot snapshot = base.createSnapshot("d0");
+        stallGroup(createReplacement("old").setMbps(8_000));
+        base.stop("d2");
+        base.stop("t");
+        scenario.writeOff("d1", "d2");
+
+        base.restore("d0", snapshot);
+        scenario.restart("t");
+        scenario.restart("d0");
+
+        assertThat(scenario.getReservation("near").getNeverConfirmed()).isTrue();
+        assertThat(scenario.getReservation("old").getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.getNetMicros("t", "near")).isZero();
+        assertThat(scenario.listCredits("t", "old")).isEmpty();
+    }
+
+    @Test
+    void restoreConfirmsNoGroupWithAnAbortedHold() {
+        Snapshot snapshot = base.createSnapshot("d0");
+        stallGroup(scenario.createRequest(0).setPath(BYPASS_PATH));
+        base.stop("d1");
+        scenario.writeOff("d2", "d1");
+
+        base.restore("d0", snapshot);
+        base.deliverAllSignals();
+        scenario.restart("d1");
+        scenario.restart("d0");
+
+        assertEndedWithoutCharge("far");
+        assertEndedWithoutCharge("near");
+    }
+
+    @Test
     void terminatedMemberOfAWrittenOffGroupIsCreditedInFull() {
         stallGroup(scenario.createRequest(0).setPath(BYPASS_PATH));
         base.stop("d2");
