@@ -185,8 +185,13 @@ final class Release extends Operation {
                 .addAllDisruptions(
                         Disruptions.merge(reservation.getDisruptionsList(), attemptRecord.getDisruptionsList()));
         long[] refundsMicros = Billing.computeRefundsMicros(attemptRecord);
+        List<Long> timesS = Billing.listReleaseTimesS(attemptRecord);
         for (int i = 0; i < refundsMicros.length; i++) {
-            credited.getHopsBuilder(i).setCreditMicros(refundsMicros[i]);
+            Hop.Builder hop = credited.getHopsBuilder(i);
+            hop.setCreditMicros(refundsMicros[i]).clearReleasedAtS();
+            if (timesS.get(i) != attemptRecord.getReleasedAtS()) {
+                hop.setReleasedAtS(timesS.get(i));
+            }
         }
         return credited;
     }

@@ -2,7 +2,6 @@ package io.bwbroker.simulation.check;
 
 import static com.google.common.base.Verify.verify;
 
-import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 
@@ -47,7 +46,7 @@ public final class Outcomes {
                 .clearReleasePending()
                 .clearEffectiveRequest()
                 .clearBackups();
-        outcome.getHopsBuilderList().forEach(Hop.Builder::clearCreditMicros);
+        outcome.getHopsBuilderList().forEach(hop -> hop.clearCreditMicros().clearReleasedAtS());
         return outcome.build();
     }
 }
