@@ -98,7 +98,8 @@ final class OutageAnnouncer {
         // An origin keeps a notice, so a deposed leader must not announce a change that is then lost.
         reader.log().runWhenAllDurable(() -> {
             outages.forEach(outage -> waitingTasks.add(new Task(outage, originId)));
-            startWaitingTasks();
+            // A sweep opens a new entry, which would delay the announcement of the log position beyond the answer.
+            reader.scheduler().enqueue(this::startWaitingTasks);
         });
     }
 
