@@ -12,4 +12,4 @@ rewrites little is no longer rejected. Input limits alone would not have started
 can still change 1,023 rows with 5 KiB of labels each. The cost is a lookup of the feed for each read, retry and listed reservation.
 
 **Test.** `LargeFeedTest` proposed entries of 9.3 and 10.0 MB without the fix; the simulation now fails on such an entry. `test_stopped_upgrade.py`
-starts a domain that `adc90eb` had stopped, and `test_limits.py` uses the limits together.
+starts a domain that `adc90eb` had stopped, and `limits_without_election.py` uses the limits together.

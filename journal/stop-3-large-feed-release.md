@@ -9,5 +9,5 @@ exit, and each retry the next one.
 `PendingReleases` continues with one page for each round of replication, and calls about the feed wait for it. Marking the feed last would have needed
 no new field, but a failover would then leave half a feed booked until a retry. Each page rewrites the row of the feed.
 
-**Test.** `LargeFeedTest.newLeaderFinishesTheReleaseOfALargeFeedWithoutACall` proposed an entry of 9.7 MB without the fix. `test_limits.py` releases
+**Test.** `LargeFeedTest.newLeaderFinishesTheReleaseOfALargeFeedWithoutACall` proposed an entry of 9.7 MB without the fix. `limits_without_election.py` releases
 1,023 reservations on real processes.

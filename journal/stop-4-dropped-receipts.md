@@ -10,5 +10,5 @@ return with their own receipts. Labels are sealed once, and a list may have 64 K
 it holds anything. A domain omits only the receipts that do not fit, and logs `receipts_omitted`. Limiting the intent instead would have rejected
 feeds that work today. A neighbour on an earlier release still drops a list above 16 KiB.
 
-**Test.** `LargeReceiptTest` fails without the fix, and the simulation fails on any omitted receipt. `test_limits.py` restores an origin with a feed
+**Test.** `LargeReceiptTest` fails without the fix, and the simulation fails on any omitted receipt. `limits_without_election.py` restores an origin with a feed
 of 1,024 reservations.

@@ -9,4 +9,13 @@ every reservation. The health of a feed compared every backup with every part of
 **Fix.** A transaction loads each feed once, `BackupLegs` indexes the legs once, and health and diversity are computed by route. The row cache holds
 up to 8,192 rows or 16 MiB, which costs a leader that much more heap.
 
-**Test.** `test_limits.py` books such groups on real processes and allows no election. The simulation has no processor time, so it cannot show this.
+The members of a group also start 32 at a time, and a worker thread encodes a large answer.
+
+**Test.** `limits_without_election.py` books such groups on real processes, and allows no election. The simulation has no
+processor time, so it cannot show this.
+
+**What is left.** The request, decision and confirmation of 256 members with the largest labels are each one entry of an estimated 2 to 4 MB. On 32
+cores with a load of 30 to 100, one of three runs of `limits_without_election.py` had two elections, although every call got its outcome. Those entries
+are the likely cause, which was not confirmed. At a load of 220, two more runs had not recovered within the 20 s that `carrier resume` waited,
+so the test now waits for 90 s. CI does not run it. An outage of 751 reservations of one feed caused no election,
+but only 418 were recorded after 38 s, because each rewrites the row of the feed.

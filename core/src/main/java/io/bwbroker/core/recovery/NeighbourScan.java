@@ -186,6 +186,7 @@ final class NeighbourScan {
     }
 
     private void applyRecords(ScanPage page) {
+        ScanProgress before = progress.build();
         progress.setChecksum(ScanResponder.extendChecksum(progress.getChecksum(), page.getRecordsList()));
         // A neighbour that runs afa51d9 sends no checksum.
         if (page.hasChecksum() && !page.getChecksum().equals(progress.getChecksum())) {
@@ -196,7 +197,18 @@ final class NeighbourScan {
         if (!page.getLast()) {
             requestPageAfter(page);
         }
+        long maxAppendedBytes = log.getAppendedBytes() + LeaderLog.MAX_BATCH_BYTES;
         for (BorderRecord record : page.getRecordsList()) {
+            if (log.getAppendedBytes() >= maxAppendedBytes) {
+                // The neighbour repeats the page after a round of replication. An adopted record then appends nothing.
+                progress.clear().mergeFrom(before);
+                if (openRequest != null) {
+                    openRequest.cancel();
+                    openRequest = null;
+                }
+                ensureRequested();
+                return;
+            }
             if (!adopter.test(record)) {
                 addUnverifiedRecord(record);
             }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanResponder {
     static final int MAX_PAGE_RECORD_COUNT = 256;
-    /** With one more record of the largest size, a page still fits a frame. */
+
     private static final int TARGET_PAGE_BYTES = 96 << 10;
 
     private static final class Scan {
@@ -45,6 +45,14 @@ final class ScanResponder {
     @Immutable
     private record PageQuery(BorderRecords records, String neighbourId, ScanPage previousPage, ByteString cursor) {
         PageResult readPage(History history) {
+            PageResult result = readPage(history, MAX_PAGE_RECORD_COUNT);
+            // One record always fits a frame, but a large one may not fit beside the others.
+            return result.page.getSerializedSize() > 2 * TARGET_PAGE_BYTES && result.page.getRecordsCount() > 1
+                    ? readPage(history, result.page.getRecordsCount() - 1)
+                    : result;
+        }
+
+        private PageResult readPage(History history, int maxRecordCount) {
             ScanPage.Builder page = ScanPage.newBuilder()
                     .setScanId(previousPage.getScanId())
                     .setPageIndex(previousPage.getPageIndex() + 1);
@@ -54,7 +62,7 @@ final class ScanResponder {
                         BorderRecord record = records.createRecord(attemptRecord, neighbourId);
                         page.addRecords(record);
                         byteCount[0] += record.getSerializedSize();
-                        return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < MAX_PAGE_RECORD_COUNT;
+                        return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < maxRecordCount;
                     });
             page.setLast(nextCursor == null)
                     .setChecksum(extendChecksum(previousPage.getChecksum(), page.getRecordsList()));
