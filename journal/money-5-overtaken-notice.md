@@ -17,3 +17,7 @@ it.
 
 **Changed checks.** `DisruptionChecker` requires `impaired` only for an outage that the origin recorded before the release, because a released reservation cannot become impaired.
 `DomainModel` lets a credited attempt record gain disruptions, because the upstream domains recover their credits from them. Its times and amounts must still not change.
+
+**Replaced check.** `check_events` in `acceptance/disruption_promises.py` required an `impaired` event for every reservation whose document has an outage. A released reservation can now
+get its outage from the answer to the release, when nothing is left to impair, so `ChangeFaultTest` failed. The check still requires the event for every unreleased reservation with an outage, every one
+that a client saw impaired, and every one that the origin tried to reroute, and forbids it without an outage. It no longer notices a missing event of any other released reservation.
