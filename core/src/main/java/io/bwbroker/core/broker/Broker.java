@@ -142,10 +142,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onLeadershipGained(int term) {
         LeaderLog log = new LeaderLog(term, state, store, environment::getDomainTimeMs);
-        // A domain's first leader has nothing to lose. A leader of afa51d9 logs neither an epoch nor its term.
-        boolean verified = !state.isBootstrapped()
-                || state.getHeader().getVerifiedTerm() >= firstLiveTerm
-                || (state.getHeader().getEpoch() == 0 && firstLiveTerm < term);
+        // A domain's first leader has nothing to lose.
+        boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
         onLeaderObserved(term);
         sessions = new SessionTable();
         startHandlers(log, verified);
@@ -427,7 +425,6 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
         handleCall(callback, (leader, call) -> {
-            leader.guard.checkConfigChange(change);
             leader.operators.changeConfig(actor, change, call);
             if (change.hasPutDescriptor()) {
                 leader.terminations.writeOffOrphanedHolds();
@@ -470,8 +467,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback) {
-        handleCall(callback, (leader, call) -> {
-            leader.guard.checkNotSuspended();
+        handleGatedCall(callback, (leader, call) -> {
+            leader.guard.checkPhase(RecoveryPhase.ADMITTING);
             Identifiers.checkName("neighbour", neighbourId);
 
             leader.terminations.writeOff(actor, neighbourId, reason, call);

@@ -66,7 +66,6 @@ final class DeferredRecords {
     private boolean changed = true;
 
     private boolean settled;
-    private long deferredCount;
 
     DeferredRecords(
             DomainState state,
@@ -80,7 +79,6 @@ final class DeferredRecords {
         sweep = new Sweep<>(reader, () -> DeferredRecords::readPage, this::retryRecord);
         sweep.setCompletionListener(this::finishPass);
         RecoveryState stored = state.getHeader().getRecovery();
-        deferredCount = stored.getDeferredCount();
         summary.neighbourIds.addAll(stored.getDeferringNeighboursList());
         stored.getBlockedLinksList().forEach(summary::blockLink);
     }
@@ -100,10 +98,6 @@ final class DeferredRecords {
 
     boolean containsRequest(String customer, String requestId) {
         return !isEmpty() && findRow(StoreKeys.createReservationKey(customer, requestId)) != null;
-    }
-
-    boolean containsAttempt(LocalAttempt local) {
-        return summary.neighbourIds.stream().anyMatch(id -> findRow(createKey(id, local)) != null);
     }
 
     /** Returns whether the reservation that {@code record} replaces or extends is deferred. */
@@ -128,7 +122,6 @@ final class DeferredRecords {
 
     void writeSummary(RecoveryState.Builder recoveryState) {
         recoveryState
-                .setDeferredCount(deferredCount)
                 .clearDeferringNeighbours()
                 .addAllDeferringNeighbours(summary.neighbourIds)
                 .clearBlockedLinks()
@@ -143,14 +136,9 @@ final class DeferredRecords {
     /** {@code verified} is the result of verifying {@code record}. */
     void adoptOrDefer(String neighbourId, BorderRecord record, VerifiedRecord verified) {
         if (adopter.apply(verified) != null) {
-            ByteString key = createKey(neighbourId, verified.local());
-            DeferredRecord previous = findRow(key);
-            if (previous == null || previous.getRecord().getReleaseReceiptsCount() < record.getReleaseReceiptsCount()) {
-                deferredCount++;
-            }
             log.append(LogRecord.newBuilder()
                     .setDeferredRecord(DeferredRecord.newBuilder()
-                            .setKey(key)
+                            .setKey(createKey(neighbourId, verified.local()))
                             .setNeighbour(neighbourId)
                             .setRecord(record)));
             addRecord(summary, neighbourId, verified.local());
@@ -168,12 +156,7 @@ final class DeferredRecords {
         }
     }
 
-    static VerifiedRecord verifyRow(BorderRecords records, DeferredRecord row) {
-        return Objects.requireNonNull(
-                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
-    }
-
-    static Page<DeferredRecord> readPage(History history, ByteString cursor) {
+    private static Page<DeferredRecord> readPage(History history, ByteString cursor) {
         return history.listPage(
                 Table.DEFERRED_RECORD,
                 DeferredRecord.parser(),
@@ -183,7 +166,8 @@ final class DeferredRecords {
     }
 
     private void retryRecord(DeferredRecord row) {
-        VerifiedRecord record = verifyRow(records, row);
+        VerifiedRecord record = Objects.requireNonNull(
+                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
         Obstacle obstacle = adopter.apply(record);
         if (obstacle == null) {
             log.append(LogRecord.newBuilder()

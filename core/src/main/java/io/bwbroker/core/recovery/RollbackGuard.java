@@ -31,9 +31,6 @@ import java.util.function.Consumer;
  */
 public final class RollbackGuard implements SignalFilter {
 
-    /** The actor of the configuration changes that a restore makes. */
-    public static final String RESTORE_ACTOR = "(restore)";
-
     private final DomainState state;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
@@ -84,13 +81,12 @@ public final class RollbackGuard implements SignalFilter {
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         RecordAdopter adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
-        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
-        gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
+        gate = new StartupGate(log, scheduler, channel, sessions);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
-        recovery = new DomainRecovery(
-                state, reader, channel, records, adopter, neighbours, gate, this::onRecoveryProgress);
-        scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
+        recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
+        scanResponder =
+                new ScanResponder(state, reader, channel, records, () -> gate.isClosed() ? 0 : recovery.getDepth());
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         siblings = new SiblingSearch(reader, channel, records, groups);
         calls = new CallGuard(state, log, gate, recovery);
@@ -98,6 +94,7 @@ public final class RollbackGuard implements SignalFilter {
                 state,
                 channel,
                 records,
+                sessions,
                 positions,
                 gate,
                 recovery,
@@ -112,7 +109,6 @@ public final class RollbackGuard implements SignalFilter {
     public static LogRecord.Builder createRestoreRecord(boolean awaitsOperator) {
         return LogRecord.newBuilder()
                 .setRecoveryChange(RecoveryChange.newBuilder()
-                        .setIsRestore(true)
                         .setState(RecoveryState.newBuilder().setSuspended(true).setAwaitsOperator(awaitsOperator)));
     }
 
@@ -128,16 +124,14 @@ public final class RollbackGuard implements SignalFilter {
     public void start(boolean verified) {
         positions.startEpoch(environment.getDomainTimeMs());
         recovery.assignIncarnation();
-
-        gate.setClosed(!verified && !recovery.awaitsAllNeighbours());
-        gate.advanceState();
+        gate.setClosed(!verified
+                && !recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
+                && !recovery.getNeighbours().isEmpty());
         resumeReservations();
     }
 
     public void onEntryDurable() {
         positions.announceIfDue();
-        // The entry may have written off or removed an awaited neighbour.
-        detector.openGateIfVouched();
     }
 
     public RecoveryReport createReport() {
@@ -151,11 +145,8 @@ public final class RollbackGuard implements SignalFilter {
             // The state may have been rolled back.
             log.append(LogRecord.newBuilder().setSeqFloorMs(environment.getDomainTimeMs()));
             environment.logEvent(
-                    "admission_resumed",
-                    "",
-                    "by " + actor + ", although " + gate.listAwaitedNeighbours() + " have not vouched for the state");
-            gate.setClosed(false);
-            resumeReservations();
+                    "admission_resumed", "", "by " + actor + ", although no neighbour has vouched for the state");
+            detector.openGate();
         }
     }
 
@@ -177,12 +168,7 @@ public final class RollbackGuard implements SignalFilter {
         switch (message.getKindCase()) {
             case EVIDENCE -> detector.onEvidence(neighbourId, message.getEvidence());
             case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
-            case SCAN_REQUEST -> {
-                if (message.getScanRequest().hasDepth()) {
-                    gate.updateDepth(neighbourId, message.getScanRequest().getDepth());
-                }
-                scanResponder.onRequest(neighbourId, message.getScanRequest());
-            }
+            case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
             case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
             case SIGNED_POSITION -> positions.storePosition(neighbourId, message.getSignedPosition());
             case RECOVERED_ORIGINS ->
@@ -223,7 +209,6 @@ public final class RollbackGuard implements SignalFilter {
         return List.of(
                 state.getHeader().getRecoveredCount(),
                 recovery.getPhase(),
-                recovery.lacksRecords(),
                 recovery.listPendingNeighbours().isEmpty());
     }
 
@@ -233,7 +218,7 @@ public final class RollbackGuard implements SignalFilter {
             if (header.getIncarnation() != 0) {
                 gossip.addRecovery(state.getDomainId(), header.getIncarnation() + header.getRecoveredCount());
             }
-            coordinator.resumeOpenReservations(calls.hasReached(RecoveryPhase.ADMITTING), calls::mayBeRecovered);
+            coordinator.resumeOpenReservations(!recovery.isSuspended(), calls::mayBeRecovered);
         }
     }
 

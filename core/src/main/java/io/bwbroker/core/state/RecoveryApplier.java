@@ -60,17 +60,14 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
         if (previous.getSuspended() && !change.getState().getSuspended()) {
             header.setSuspendedUntilMs(change.getTimeMs());
         }
-        if (change.getIsRestore()) {
-            header.setRecovery(
-                    RecoveryStates.createSuspended(previous, change.getState().getAwaitsOperator(), 0));
-        } else if (change.hasState()) {
+        if (change.hasState()) {
             header.setRecovery(change.getState());
         } else {
             header.clearRecovery();
         }
         header.setIncarnation(
                 Math.max(header.getIncarnation(), change.getState().getIncarnation()));
-        links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
+        links.setBlockedLinks(change.getState().getBlockedLinksList());
         transaction.onRollback(() -> links.setBlockedLinks(previous.getBlockedLinksList()));
     }
 }

@@ -1,7 +1,6 @@
 package io.bwbroker.simulation.random;
 
 import io.bwbroker.core.api.BrokerOptions;
-import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.simulation.check.CheckedFederation;
 import io.bwbroker.simulation.check.DeadCarrierChecker;
 import io.bwbroker.simulation.federation.Conditions;
@@ -82,7 +81,6 @@ final class RandomRun {
         if (stopsCarrier) {
             federation.heal();
             faults.stopDomainForGood(deadId);
-            resumeNeighbours(checked, deadId);
             new DeadCarrierChecker(checked, deadId).checkProgressAndWriteOff();
             return checked;
         }
@@ -109,18 +107,5 @@ final class RandomRun {
                 scheduler.drawElement(rates),
                 scheduler.drawElement(rates),
                 scheduler.drawElement(List.of(0.0, 0.1, 0.7)));
-    }
-
-    /** After a restart, only its operator can vouch for a neighbour of {@code deadId}. */
-    private static void resumeNeighbours(CheckedFederation checked, String deadId) {
-        Federation federation = checked.federation();
-        federation.getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
-        for (String neighbourId : federation.getSpec().getNeighbours(deadId)) {
-            checked.client()
-                    .<RecoveryReport>callBroker(
-                            federation.getDomain(neighbourId).getLeader(),
-                            "resume",
-                            (broker, callback) -> broker.resumeAdmission("operator", false, callback));
-        }
     }
 }
