@@ -1,0 +1,17 @@
+# Leads that nobody has followed
+
+Model testers saw these once or read them in the code. None has a reproduction, and a later fix may have removed some.
+
+| Area | Lead |
+| --- | --- |
+| Feeds | Two working, diverse backups read `unprotected`. One `ok` feed's last event was `unprotected`. Tightened admission rules refuse reroutes of booked feeds. |
+| Restores | A run of mixed calls with restores and rollbacks failed 22 checks, of which only a few were traced, to known losses. A restore shifts a feed's `created_at` by seconds, and `changed_by` can name an older change. |
+| Restores | An old copy of a carrier's directory would publish a retired CA again. A neighbour that is imported after `resume` is scanned while the domain serves. |
+| Notices | With eight outage notices for stuck commits, withdrawals and write-off notices may be lost. |
+| Removals | A last link can be removed while an ended reservation's outage credit is due. |
+| Audit | For released and ended reservations it now skips the checks of sites and links, even if nothing was removed. That is looser than operator-4 needs. |
+| Guards | Large bodies with unknown tokens could fill the buffer of callers that have not authenticated. |
+| Replicas | A single node's advice to delete the progress file may not work. `ForkDetector` has had no independent test on real nodes. |
+| Operations | An interrupted `token rotate` may not be repeatable. No alert covers an isolated follower. The systemd unit has never run under systemd. |
+| Commands | A refused `extend` name is not final. `events ID --cursor` passes other feeds' events. `list --json` drops `uncertain`. A sync of a cp1252 file may remove non-ASCII labels. |
+| Commands | `Minutes` 100 beside `Hours` 1.67, and `7:30pm-05:00`, are now errors, although `adc90eb` read them. `book` may send nothing to live origins while another is down. |
