@@ -12,3 +12,6 @@ first site was left out.
 **Cost.** None.
 
 **Tests.** `StaleViewScenarios.marksAStatementThatLacksOrigins`.
+
+**Open.** The guess that the fix of cli-11 covers the third case was wrong: `FederationClient.listOrigins` is still determined once for a running console.
+`known-bugs/views/statement_omits_new_origin.py` shows it.

@@ -16,3 +16,6 @@ distinguish "answered 201" from "`COMMIT` never arrived".
 **Test.** `SafetyRuleTest.rule7CommitsConfirmationBeforeAnswering`, which the mutation `rule7-uncommitted-confirmation` fails. That mutation replaces
 `rule8-early-confirmation`, which no longer changes an answer: the completion follows the decision in the same log. `rule6NeverAnswersPendingAfterConfirmed` asserted the
 early answer as a step of its setup, and no longer does.
+
+**Measured** at `7e900f8`, together with the other fixes since `adc90eb`, in three alternating runs: the kickoff's p50 rose from 22.7 to 31.3 ms, and its p99 from 31.0 to 40.7 ms.
+That is 38% of the median, where `two-rounds.md` suggested 15%. This fix was not measured alone.

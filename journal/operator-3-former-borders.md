@@ -11,3 +11,5 @@
 **Cost.** After a border has closed, only periods that begin later can exit with 0.
 
 **Test.** `acceptance.test_removals`.
+
+Since dead-12 is fixed, the original script for a former border can no longer make the ledgers differ, and exits with 2. `acceptance/test_removals.py` covers that case instead.

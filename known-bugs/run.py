@@ -19,6 +19,7 @@ TIMEOUT_S = 900
 # Several bugs are races.
 MAX_RUN_COUNT = 3
 BUG_STATUS = 1
+LOAD_ERROR_PATTERN = r"(?m)^(Import|ModuleNotFound|Syntax|Name)Error"
 
 
 def read_cases() -> list[tuple[str, str]]:
@@ -45,7 +46,8 @@ def check_case(case: tuple[str, str]) -> bool:
     bug_id, command = case
     for _ in range(MAX_RUN_COUNT):
         result = run_script(command)
-        if result.returncode == BUG_STATUS:
+        # Python also exits with 1 if the script cannot be loaded.
+        if result.returncode == BUG_STATUS and not re.search(LOAD_ERROR_PATTERN, result.stdout):
             print(f"expected failure: {bug_id} {command}", flush=True)
             return True
     advice = "replace it with a regression test" if result.returncode == 0 else "it did not reach its state"
