@@ -394,8 +394,11 @@ final class Rerouter {
                 .equals(feed.feed());
     }
 
-    /** Clocks that have jumped ahead must not end a reservation. */
+    /** Clocks that have jumped ahead must not end a reservation, and a stalled commit may still replace it. */
     private List<Reservation> listEnded(FeedState feed) {
+        if (!listOpenChanges(feed.feed().getCustomer(), feed.feed().getFeedId()).isEmpty()) {
+            return List.of();
+        }
         return feed.listBooked().stream()
                 .filter(booked -> Reservations.isDisrupted(booked) && booked.getEndS() <= clockGuard.getPastEndS())
                 .toList();

@@ -40,8 +40,10 @@ record TerminationRecorder(Coordinator coordinator) {
                 || (termination.getDomain().equals(local.getDomain())
                         && coordinator.getParticipant().findHold(local) != null);
         // A domain that had written off its upstream neighbour has kept the price of the time until then, and answers
-        // COMMIT.
-        boolean mayCommit = !Disruptions.isDownstreamWriteOff(termination, local.attempt())
+        // COMMIT. A group or replacement must still end, since its confirmation would release other reservations.
+        boolean mayCommit = reservation.getGroupId().isEmpty()
+                && !reservation.getRequest().hasReplaces()
+                && !Disruptions.isDownstreamWriteOff(termination, local.attempt())
                 && !termination.getUnconfirmed()
                 && termination.getStartS() > reservation.getStartS();
         if (member != null && ends && Disruptions.isWriteOff(termination) && !mayCommit) {
