@@ -63,7 +63,9 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
         if (neighbourId.equals(local.getUpstreamDomain()) && offers.size() == downstreamCount + 1) {
             return verifyVote(local.withContext(record.getContext()), record, receipts);
         }
-        if (neighbourId.equals(local.getDownstreamDomain()) && offers.size() == downstreamCount) {
+        // Any neighbour may return the deposit of an attempt within this domain.
+        if ((neighbourId.equals(local.getDownstreamDomain()) || local.getDomainCount() == 1)
+                && offers.size() == downstreamCount) {
             // This domain's receipt is normally at its index in the path.
             for (int count = 0; count < receipts.size(); count++) {
                 int i = Math.floorMod(local.index() - count, receipts.size());

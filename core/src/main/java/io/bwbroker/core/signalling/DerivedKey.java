@@ -15,7 +15,8 @@ public enum DerivedKey {
     RECEIPT_CIPHER(8),
     RECEIPT_SUBJECT(10),
     RECEIPT_NONCE(12),
-    LOG_POSITION(14);
+    LOG_POSITION(14),
+    DEPOSIT_ID(120);
 
     private final int index;
 

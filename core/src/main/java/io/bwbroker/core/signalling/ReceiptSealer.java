@@ -11,6 +11,7 @@ import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.ReceiptList;
 import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.DepositChunk;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import io.bwbroker.proto.Reservation;
@@ -52,12 +53,14 @@ public final class ReceiptSealer {
     private static final byte COMMIT_KIND = 0;
     private static final byte HOLD_KIND = 1;
     private static final byte RELEASE_KIND = 2;
+    private static final byte DEPOSIT_KIND = 3;
     private static final OfferList UNPRICED_OFFER = OfferList.copyOf(List.of(Offer.getDefaultInstance()));
 
     private final OfferSigner signer;
     private final ByteString key;
     private final HashFunction subjectMac;
     private final HashFunction nonceMac;
+    private final HashFunction depositMac;
     private final LegacyReceipts legacyCommits;
     private final LegacyReceipts legacyHolds;
     private final LegacyReceipts legacyReleases;
@@ -67,6 +70,7 @@ public final class ReceiptSealer {
         key = DerivedKey.RECEIPT_CIPHER.deriveBytes(header);
         subjectMac = DerivedKey.RECEIPT_SUBJECT.createMac(header);
         nonceMac = DerivedKey.RECEIPT_NONCE.createMac(header);
+        depositMac = DerivedKey.DEPOSIT_ID.createMac(header);
         legacyCommits = new LegacyReceipts(DerivedKey.LEGACY_COMMIT_TAG, header);
         legacyHolds = new LegacyReceipts(DerivedKey.LEGACY_HOLD_TAG, header);
         legacyReleases = new LegacyReceipts(DerivedKey.LEGACY_RELEASE_TAG, header);
@@ -145,6 +149,34 @@ public final class ReceiptSealer {
                 : Objects.requireNonNullElse(
                         legacyReleases.openReceipt(sealed, ReleaseReceipt.parser(), attempt),
                         ReleaseReceipt.getDefaultInstance());
+    }
+
+    public DepositChunk sealDeposit(DepositChunk chunk) {
+        long mac = computeMac(chunk);
+        return chunk.toBuilder()
+                .setMac(mac)
+                .setContent(sealReceipt(DEPOSIT_KIND, mac, chunk))
+                .build();
+    }
+
+    /** Returns null unless {@code sealed} is a result of {@link #sealDeposit} in this domain. */
+    public @Nullable DepositChunk openDeposit(DepositChunk sealed) {
+        return openReceipt(DEPOSIT_KIND, computeMac(sealed), sealed.getContent(), DepositChunk.parser());
+    }
+
+    /** Returns whether this domain has sealed a chunk with the ID of {@code sealed}, whose content may be absent. */
+    public boolean hasSignedDeposit(DepositChunk sealed) {
+        return sealed.getMac() == computeMac(sealed);
+    }
+
+    private long computeMac(DepositChunk chunk) {
+        return depositMac
+                .newHasher()
+                .putLong(chunk.getId())
+                .putLong(chunk.getFirstId())
+                .putInt(chunk.getChunkCount())
+                .hash()
+                .asLong();
     }
 
     private long computeSubject(ByteString attempt) {

@@ -12,7 +12,7 @@ public final class ReservationReceipts {
     private ReservationReceipts() {}
 
     /** Also drops {@code earlier_refusals}, which can be large and is no part of the outcome. */
-    static Reservation reduce(Reservation decided) {
+    public static Reservation reduce(Reservation decided) {
         ReservationRequest.Builder request = decided.getRequest().toBuilder();
         if (!request.hasReplaces()) {
             request.clearSource().clearDestination().clearMbps();
