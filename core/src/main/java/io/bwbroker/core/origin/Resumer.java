@@ -27,6 +27,7 @@ final class Resumer {
     private final Coordinator coordinator;
     private final LeaderLog log;
     private final Sweep<Reservation> sweep;
+    private boolean admitting;
 
     Resumer(Coordinator coordinator, StoreReader reader) {
         this.coordinator = coordinator;
@@ -42,8 +43,9 @@ final class Resumer {
         return sweep;
     }
 
-    /** Undecided requests wait unless {@code admitting}. */
-    void resumeAll(boolean admitting, Predicate<Reservation> mayBeRecovered) {
+    /** Unless {@code newAdmitting}, only the holds of undecided requests are resolved, and no new attempt starts. */
+    void resumeAll(boolean newAdmitting, Predicate<Reservation> mayBeRecovered) {
+        admitting = newAdmitting;
         Map<ByteString, LocalAttempt> attemptsByKey = new HashMap<>();
         for (LocalAttempt local : coordinator.getParticipant().listOwnAttempts()) {
             attemptsByKey.put(
@@ -64,12 +66,20 @@ final class Resumer {
                             Refusal.Reason.UNREACHABLE,
                             "",
                             "the origin has lost data, and no neighbour has committed the request");
-                } else if (admitting) {
+                } else if (admitting || attemptsByKey.containsKey(Reservations.createKey(reservation))) {
                     resumeUndecided(reservation, attemptsByKey);
                 }
             }
         }
         sweep.start();
+    }
+
+    /** Returns true if the domain does not admit. {@code transaction}, which has no hold, is then dropped until the next {@link #resumeAll}. */
+    boolean deferNegotiation(Transaction transaction) {
+        if (!admitting) {
+            transaction.getMembers().forEach(coordinator::removeMember);
+        }
+        return !admitting;
     }
 
     /** Does nothing if {@code reservation}, which is current, is in another phase or in progress. */

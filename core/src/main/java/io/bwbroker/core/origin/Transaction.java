@@ -227,6 +227,9 @@ final class Transaction {
 
     /** As {@link #negotiate}, for requests that an earlier leader has accepted. They get a new deadline. */
     void renegotiate() {
+        if (coordinator.getResumer().deferNegotiation(this)) {
+            return;
+        }
         long timeMs = coordinator.getEnvironment().getDomainTimeMs();
         Member first = members.getFirst();
         // The other domains compare the arrival time with their clocks. A group takes a new one anyway.

@@ -66,6 +66,7 @@ final class DeferredRecords {
     private boolean changed = true;
 
     private boolean settled;
+    private long deferredCount;
 
     DeferredRecords(
             DomainState state,
@@ -79,6 +80,7 @@ final class DeferredRecords {
         sweep = new Sweep<>(reader, () -> DeferredRecords::readPage, this::retryRecord);
         sweep.setCompletionListener(this::finishPass);
         RecoveryState stored = state.getHeader().getRecovery();
+        deferredCount = stored.getDeferredCount();
         summary.neighbourIds.addAll(stored.getDeferringNeighboursList());
         stored.getBlockedLinksList().forEach(summary::blockLink);
     }
@@ -98,6 +100,10 @@ final class DeferredRecords {
 
     boolean containsRequest(String customer, String requestId) {
         return !isEmpty() && findRow(StoreKeys.createReservationKey(customer, requestId)) != null;
+    }
+
+    boolean containsAttempt(LocalAttempt local) {
+        return summary.neighbourIds.stream().anyMatch(id -> findRow(createKey(id, local)) != null);
     }
 
     /** Returns whether the reservation that {@code record} replaces or extends is deferred. */
@@ -122,6 +128,7 @@ final class DeferredRecords {
 
     void writeSummary(RecoveryState.Builder recoveryState) {
         recoveryState
+                .setDeferredCount(deferredCount)
                 .clearDeferringNeighbours()
                 .addAllDeferringNeighbours(summary.neighbourIds)
                 .clearBlockedLinks()
@@ -136,9 +143,14 @@ final class DeferredRecords {
     /** {@code verified} is the result of verifying {@code record}. */
     void adoptOrDefer(String neighbourId, BorderRecord record, VerifiedRecord verified) {
         if (adopter.apply(verified) != null) {
+            ByteString key = createKey(neighbourId, verified.local());
+            DeferredRecord previous = findRow(key);
+            if (previous == null || previous.getRecord().getReleaseReceiptsCount() < record.getReleaseReceiptsCount()) {
+                deferredCount++;
+            }
             log.append(LogRecord.newBuilder()
                     .setDeferredRecord(DeferredRecord.newBuilder()
-                            .setKey(createKey(neighbourId, verified.local()))
+                            .setKey(key)
                             .setNeighbour(neighbourId)
                             .setRecord(record)));
             addRecord(summary, neighbourId, verified.local());
@@ -156,7 +168,12 @@ final class DeferredRecords {
         }
     }
 
-    private static Page<DeferredRecord> readPage(History history, ByteString cursor) {
+    static VerifiedRecord verifyRow(BorderRecords records, DeferredRecord row) {
+        return Objects.requireNonNull(
+                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
+    }
+
+    static Page<DeferredRecord> readPage(History history, ByteString cursor) {
         return history.listPage(
                 Table.DEFERRED_RECORD,
                 DeferredRecord.parser(),
@@ -166,8 +183,7 @@ final class DeferredRecords {
     }
 
     private void retryRecord(DeferredRecord row) {
-        VerifiedRecord record = Objects.requireNonNull(
-                records.verifyRecord(row.getRecord(), row.getNeighbour()), "a deferred record is not authentic");
+        VerifiedRecord record = verifyRow(records, row);
         Obstacle obstacle = adopter.apply(record);
         if (obstacle == null) {
             log.append(LogRecord.newBuilder()

@@ -4,13 +4,19 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Page;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.BorderStatus;
+import io.bwbroker.proto.DeferredRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.ScanChecksum;
 import io.bwbroker.proto.ScanPage;
@@ -18,11 +24,14 @@ import io.bwbroker.proto.ScanRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a recovering neighbour every committed attempt of their border, one page at a time. The cursor stays here,
+ * Sends a recovering neighbour every committed attempt of their border, one page at a time. The deferred records come first, so
+ * that one which is adopted during the scan is not missed. The cursor stays here,
  * because it would reveal the traffic of other borders.
  */
 final class ScanResponder {
@@ -39,11 +48,14 @@ final class ScanResponder {
     }
 
     @Immutable
-    private record PageResult(ScanPage page, @Nullable ByteString nextCursor) {}
+    private record Cursor(boolean inDeferredRecords, ByteString key) {}
+
+    @Immutable
+    private record PageResult(ScanPage page, @Nullable Cursor nextCursor) {}
 
     /** Runs on another thread. */
     @Immutable
-    private record PageQuery(BorderRecords records, String neighbourId, ScanPage previousPage, ByteString cursor) {
+    private record PageQuery(BorderRecords records, String neighbourId, ScanPage previousPage, Cursor cursor) {
         PageResult readPage(History history) {
             PageResult result = readPage(history, MAX_PAGE_RECORD_COUNT);
             // One record always fits a frame, but a large one may not fit beside the others.
@@ -57,16 +69,50 @@ final class ScanResponder {
                     .setScanId(previousPage.getScanId())
                     .setPageIndex(previousPage.getPageIndex() + 1);
             int[] byteCount = {0};
-            ByteString nextCursor = history.scanAttemptRecords(
-                    cursor, hold -> Borders.crossesBorder(hold, neighbourId), attemptRecord -> {
-                        BorderRecord record = records.createRecord(attemptRecord, neighbourId);
-                        page.addRecords(record);
-                        byteCount[0] += record.getSerializedSize();
-                        return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < maxRecordCount;
-                    });
+            Cursor nextCursor = scanRecords(history, attemptRecord -> {
+                BorderRecord record = records.createRecord(attemptRecord, neighbourId);
+                page.addRecords(record);
+                byteCount[0] += record.getSerializedSize();
+                return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < maxRecordCount;
+            });
             page.setLast(nextCursor == null)
                     .setChecksum(extendChecksum(previousPage.getChecksum(), page.getRecordsList()));
             return new PageResult(page.build(), nextCursor);
+        }
+
+        /** Visits records until {@code visitor} returns false. Returns null after the last record. */
+        private @Nullable Cursor scanRecords(History history, Predicate<AttemptRecord> visitor) {
+            if (!cursor.inDeferredRecords) {
+                ByteString key = history.scanAttemptRecords(
+                        cursor.key, hold -> Borders.crossesBorder(hold, neighbourId), visitor);
+                return key == null ? null : new Cursor(false, key);
+            }
+            Page<DeferredRecord> rows = DeferredRecords.readPage(history, cursor.key);
+            for (DeferredRecord row : rows.rows()) {
+                AttemptRecord attemptRecord = createAttemptRecord(DeferredRecords.verifyRow(records, row));
+                if (Borders.crossesBorder(attemptRecord.getHold(), neighbourId) && !visitor.test(attemptRecord)) {
+                    return new Cursor(
+                            true, StoreKeys.createSuccessorKey(Table.DEFERRED_RECORD.createKey(row.getKey())));
+                }
+            }
+            return new Cursor(
+                    rows.nextCursor() != null, Objects.requireNonNullElse(rows.nextCursor(), ByteString.EMPTY));
+        }
+
+        /** Returns the fields of {@code deferred} that a {@code BorderRecord} needs. This domain has written no credit for it. */
+        private static AttemptRecord createAttemptRecord(VerifiedRecord deferred) {
+            LocalAttempt local = deferred.local();
+            return AttemptRecord.newBuilder()
+                    .setHold(Hold.newBuilder()
+                            .setAttempt(local.key())
+                            .setOffer(deferred.receipt().getOffer())
+                            .setUpstreamDomain(local.getUpstreamDomain())
+                            .setDownstreamDomain(local.getDownstreamDomain())
+                            .setContext(deferred.getAttemptContext()))
+                    .addAllDownstreamOffers(deferred.downstreamOffers())
+                    .addAllCommitReceipts(deferred.commitReceipts())
+                    .addAllReleaseReceipts(deferred.releaseReceipts())
+                    .build();
         }
     }
 
@@ -116,11 +162,12 @@ final class ScanResponder {
         }
         ScanPage.Builder page =
                 ScanPage.newBuilder().setScanId(request.getScanId()).setPageIndex(request.getPageIndex());
-        ByteString cursor = scan.last.nextCursor;
+        Cursor cursor = scan.last.nextCursor;
         if (request.getPageIndex() == 0) {
             scan.busy = true;
-            PageResult result =
-                    new PageResult(page.setStatus(createStatus(neighbourId)).build(), ByteString.EMPTY);
+            PageResult result = new PageResult(
+                    page.setStatus(createStatus(neighbourId)).build(),
+                    new Cursor(state.getHeader().getRecovery().getDeferringNeighboursCount() > 0, ByteString.EMPTY));
             // After the barrier the store has the outcome of every hold that the status does not count.
             reader.log().getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, result));
         } else if (cursor != null
@@ -147,7 +194,8 @@ final class ScanResponder {
         }
         return BorderStatus.newBuilder()
                 .setDepth(depth.getAsInt())
-                .setRecoveredCount(state.getHeader().getRecoveredCount())
+                .setRecoveredCount(state.getHeader().getRecoveredCount()
+                        + (state.getHeader().getRecovery().getDeferredCount() << Integer.SIZE))
                 .setNextHoldSeq(nextSeq)
                 .setOldestHoldSeq(oldestSeq)
                 .build();
