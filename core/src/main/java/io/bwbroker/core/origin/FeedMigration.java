@@ -1,100 +1,147 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.feed.BackupLegs;
-import io.bwbroker.core.model.feed.FeedEditor;
-import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
-import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.origin.FeedRepair.FeedUpdate;
+import io.bwbroker.core.origin.FeedRepair.RowUpdate;
+import io.bwbroker.core.origin.FeedRepair.Update;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedTreeNode;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.ReservationRequest;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns the extensions, replacements and backups that earlier releases have stored to their feeds. */
-record FeedMigration(Feeds feeds, StoreReader reader) {
-    /** Most rows are plain reservations, which never reach the state thread. */
-    private static final int SCANNED_ROW_COUNT = 8 * Sweep.PAGE_SIZE;
+/**
+ * Builds the feeds of the reservations that format versions 1 and 2 have stored. Two sweeps fill the index of {@link FeedTrees}, and a
+ * third appends the updates of {@link FeedRepair}. None appends what is already stored, so a new leader starts again with the first.
+ */
+final class FeedMigration {
+    private final Feeds feeds;
+    private final LeaderLog log;
+    private final StoreReader reader;
+    private final Sweep<FeedTreeNode> reservationSweep;
+    private boolean running;
 
-    void start() {
-        Sweep<Reservation> sweep = new Sweep<>(reader, () -> FeedMigration::readPage, this::assignFeed);
-        sweep.setCompletionListener(() -> reader.log()
-                .append(LogRecord.newBuilder().setFeedsIndexed(true))
-                .markAwaited());
-        sweep.start();
+    /** A row has changed since the running sweeps have read it. */
+    private boolean outdated;
+
+    FeedMigration(Feeds feeds, StoreReader reader, String domainId) {
+        this.feeds = feeds;
+        this.log = reader.log();
+        this.reader = reader;
+        reservationSweep = new Sweep<>(
+                reader, () -> (history, cursor) -> new FeedTrees(history).listMissingNodes(cursor), this::appendNode);
+        Sweep<FeedTreeNode> creditSweep = new Sweep<>(
+                reader,
+                () -> (history, cursor) -> new FeedTrees(history).listCreditedNodes(domainId, cursor),
+                this::appendNode);
+        Sweep<Update> updateSweep = new Sweep<>(reader, () -> FeedMigration::listUpdates, this::appendUpdate);
+        reservationSweep.setCompletionListener(creditSweep::start);
+        creditSweep.setCompletionListener(updateSweep::start);
+        updateSweep.setCompletionListener(this::finishPass);
     }
 
-    /** Returns {@code reservation} with its feed and leg. It first assigns the stored row, and those that it refers to, if they lack them. */
+    /** Starts a pass in a later task. If one is running, the new one follows it. */
+    void start() {
+        outdated = running;
+        if (!running) {
+            running = true;
+            if (feeds.isIndexed()) {
+                log.append(LogRecord.newBuilder().setFeedsReplayed(false));
+            }
+            reader.scheduler().enqueue(reservationSweep::start);
+        }
+    }
+
+    /** Returns {@code reservation} with its feed and leg. They are provisional if the pass has yet to reach it. */
     Reservation assignFeed(Reservation reservation) {
-        if (!lacksFeed(reservation)) {
+        if (!LegacyMembers.lacksFeed(reservation)) {
             return reservation;
         }
-        Reservation assigned = Objects.requireNonNullElse(
-                reader.log().findReservation(Reservations.createKey(reservation)), reservation);
-        Deque<Reservation> chain = new ArrayDeque<>();
-        for (Reservation row = assigned; row != null && lacksFeed(row); row = findReferenced(row)) {
-            chain.push(row);
+        SequencedMap<String, Reservation> chain = new LinkedHashMap<>();
+        Reservation parent = reservation;
+        while (parent != null
+                && LegacyMembers.lacksFeed(parent)
+                && chain.putIfAbsent(parent.getRequestId(), parent) == null) {
+            parent = feeds.findReservation(parent.getCustomer(), LegacyMembers.getParentId(parent));
         }
-        for (Reservation row : chain) {
-            assigned = assignRow(row);
+        for (Reservation row : chain.sequencedValues().reversed()) {
+            parent = assignRow(row, parent);
         }
-        return reservation.toBuilder()
-                .setFeedId(assigned.getFeedId())
-                .setLegId(assigned.getLegId())
-                .setOriginalRequestId(assigned.getOriginalRequestId())
-                .build();
+        return Objects.requireNonNull(parent);
     }
 
-    private Reservation assignRow(Reservation row) {
-        // A restore can lose the primary of a backup, which then is a feed of its own.
-        Reservation referenced = Objects.requireNonNullElse(findReferenced(row), row);
-        FeedState feed = feeds.getFeed(referenced);
-        ReservationRequest request = row.getRequest();
-        boolean backup = !request.hasReplaces() && !request.hasExtendedRequestId() && !referenced.equals(row);
-        Reservation assigned = row.toBuilder()
-                .setFeedId(Feeds.isChange(row) ? feed.feed().getFeedId() : "")
-                .setLegId(backup ? new BackupLegs(feed).selectLegId(row) : referenced.getLegId())
-                .setOriginalRequestId(request.getReroute() ? Reservations.getOriginalId(referenced) : "")
-                .build();
-        // A pending reservation joins its feed when it is confirmed.
-        if (Reservations.wasConfirmed(assigned)) {
-            LogRecord.Builder record = feeds.createRecord(
-                    new FeedEditor(feed).addStored(assigned).buildState(), Event.getDefaultInstance());
-            record.getFeedBuilder().clearEvents();
-            reader.log().append(record.addRelatedReservations(0, assigned));
+    private Reservation assignRow(Reservation row, @Nullable Reservation parent) {
+        if (parent == null) {
+            // A restore can lose the primary of a backup, which then is a feed of its own.
+            return LegacyMembers.startFeed(row);
         }
-        return assigned;
+        Reservation.Builder member = LegacyMembers.joinFeed(row, parent).toBuilder();
+        Reservation stored = log.findReservation(Reservations.createKey(row));
+        if (stored != null && !stored.getFeedId().isEmpty()) {
+            member.setFeedId(stored.getFeedId()).setLegId(stored.getLegId());
+        } else if (LegacyMembers.isNewBackup(row)) {
+            member.setLegId(LegacyMembers.selectLegId(row, feeds.getFeed(parent)));
+        }
+        return member.build();
     }
 
-    private @Nullable Reservation findReferenced(Reservation row) {
-        return feeds.findReservation(row.getCustomer(), RequestSyntax.findReferencedId(row.getRequest()));
+    private void appendNode(FeedTreeNode node) {
+        log.append(LogRecord.newBuilder().setFeedTreeNode(node));
     }
 
-    private boolean lacksFeed(Reservation row) {
-        return mayLackFeed(row) && (Feeds.isChange(row) || !feeds.needsRow(row));
+    private void appendUpdate(Update update) {
+        switch (update) {
+            case RowUpdate row
+            when isCurrent(row.stored()) -> log.append(LogRecord.newBuilder().addRelatedReservations(row.assigned()));
+            case FeedUpdate feed
+            when isCurrent(feed) -> {
+                LogRecord.Builder record = feeds.createRecord(feed.feed(), Event.getDefaultInstance());
+                if (feed.storedRow() == null) {
+                    // No health has been reported that this could change.
+                    record.getFeedBuilder().clearEvents();
+                }
+                log.append(record);
+            }
+            default -> outdated = true;
+        }
     }
 
-    /** A reservation with an outage needs the row of its feed, so that the origin watches it. */
-    private static boolean mayLackFeed(Reservation row) {
-        return row.getFeedId().isEmpty()
-                && (Feeds.isChange(row) || (Reservations.isBooked(row) && row.getDisruptionsCount() > 0));
+    private boolean isCurrent(FeedUpdate update) {
+        Feed feed = update.feed().feed();
+        return Objects.equals(update.storedRow(), feeds.findRow(feed.getCustomer(), feed.getFeedId()))
+                && update.members().stream().allMatch(this::isCurrent);
     }
 
-    private static Page<Reservation> readPage(History history, ByteString cursor) {
-        Page<Reservation> page = history.listPage(
-                StoreKeys.Table.RESERVATION, Reservation.parser(), Reservations::createKey, cursor, SCANNED_ROW_COUNT);
+    private boolean isCurrent(Reservation row) {
+        return row.equals(log.findReservation(Reservations.createKey(row)));
+    }
+
+    private void finishPass() {
+        running = false;
+        if (outdated) {
+            start();
+        } else {
+            log.append(LogRecord.newBuilder().setFeedsReplayed(true)).markAwaited();
+        }
+    }
+
+    private static Page<Update> listUpdates(History history, ByteString cursor) {
+        var trees = new FeedTrees(history).listTrees(cursor);
         return new Page<>(
-                page.rows().stream()
-                        .filter(row -> Reservations.wasConfirmed(row) && mayLackFeed(row))
+                trees.rows().stream()
+                        .flatMap(nodes -> new FeedRepair(history, nodes).listUpdates().stream())
                         .toList(),
-                page.nextCursor());
+                trees.nextCursor());
     }
 }

@@ -14,6 +14,7 @@ import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
 import io.bwbroker.proto.Hold;
@@ -74,6 +75,10 @@ record RecordApplier(
             case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
             case FEEDS_INDEXED -> header.setFeedsIndexed(true);
+            case FEEDS_REPLAYED ->
+                header.setFeedsReplayed(record.getFeedsReplayed()).setFeedsReplayedMs(transaction.getTimeMs());
+            case FEED_TREE_NODE ->
+                transaction.put(StoreKeys.createFeedTreeKey(record.getFeedTreeNode()), record.getFeedTreeNode());
             case COMPLETE_RESERVATION -> applyCompletion(record.getCompleteReservation(), transaction);
             case BOOTSTRAP -> applyBootstrap(record.getBootstrap(), transaction);
             case CONFIG_CHANGE -> applyConfigChange(record.getConfigChange(), transaction);
@@ -106,7 +111,16 @@ record RecordApplier(
         if (record.hasReservation()) {
             boolean wasOpen = openReservations.put(
                     record.getReservation(), record.hasAdoption() || record.getConfirmation(), transaction);
-            if (wasOpen
+            if (record.getImpairment() && !record.hasFeed()) {
+                // Format version 2 has written the record, and its nodes have stored the event without a cause.
+                events.addCustomerEvent(
+                        record.getReservation().getCustomer(),
+                        Event.newBuilder()
+                                .setType(Event.Type.IMPAIRED)
+                                .setRequestId(record.getReservation().getRequestId()),
+                        header,
+                        transaction);
+            } else if (wasOpen
                     || record.hasAdoption()
                     || record.getConfirmation()
                     || record.getImpairment()
@@ -245,6 +259,7 @@ record RecordApplier(
     private void applyBootstrap(BootstrapRecord bootstrap, Transaction transaction) {
         header.setFormatVersion(DomainState.FORMAT_VERSION)
                 .setFeedsIndexed(bootstrap.getFeedsIndexed())
+                .setFeedsReplayed(bootstrap.getFeedsReplayed())
                 .setMacKeyHigh(bootstrap.getMacKeyHigh())
                 .setMacKeyLow(bootstrap.getMacKeyLow());
         state.putConfig(bootstrap.getConfig(), transaction);

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bwbroker.proto.FeedTreeNode;
 import io.bwbroker.proto.FeedWatch;
 import io.bwbroker.proto.Reservation;
 import java.nio.ByteBuffer;
@@ -31,6 +32,8 @@ public final class StoreKeys {
         FREED_ALLOCATION('I'),
         /** {@code Hold} by seq, from a presumed release until the written-off neighbour has answered it. */
         PRESUMED_RELEASE('L'),
+        /** {@code FeedTreeNode} by customer, root and request ID. */
+        FEED_TREE('S'),
         /** {@code Allocation} by end time and hold seq, until it is released. */
         ALLOCATION('a'),
         /** {@code LedgerEntry} by seq. */
@@ -164,6 +167,16 @@ public final class StoreKeys {
 
     public static ByteString createFeedKey(String customer, String feedId) {
         return ByteString.copyFromUtf8((char) Table.FEED.prefix + customer + '\0' + feedId);
+    }
+
+    public static ByteString createFeedTreeKey(FeedTreeNode node) {
+        return Table.FEED_TREE.createKey(
+                ByteString.copyFromUtf8(node.getCustomer() + '\0' + node.getRootId() + '\0' + node.getRequestId()));
+    }
+
+    /** Returns the exclusive upper bound of the keys in the tree of {@code node}. */
+    public static ByteString createFeedTreeEndKey(FeedTreeNode node) {
+        return Table.FEED_TREE.createKey(ByteString.copyFromUtf8(node.getCustomer() + '\0' + node.getRootId() + '\1'));
     }
 
     public static ByteString createWatchKey(FeedWatch watch) {
