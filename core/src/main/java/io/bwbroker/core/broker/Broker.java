@@ -178,7 +178,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             log.append(LogRecord.newBuilder()
                             .setBootstrap(BootstrapRecord.newBuilder()
                                     .setConfig(config)
-                                    .setFeedsIndexed(true)
+                                    .setFeedsReplayed(true)
                                     .setMacKeyHigh(environment.createSecret())
                                     .setMacKeyLow(environment.createSecret())))
                     .markAwaited();

@@ -4,6 +4,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.feed.LegacyEvents;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.Scheduler;
@@ -70,6 +71,9 @@ final class EventFeeds {
 
     private void sendEvents(String feed, Poll poll) {
         long afterSeq = poll.afterSeq;
-        reader.readHistory(history -> history.listEvents(feed, afterSeq, Limits.MAX_EVENT_COUNT), poll.call::succeed);
+        reader.readHistory(
+                history -> new LegacyEvents(history.view(), feed)
+                        .completeEvents(history.listEvents(feed, afterSeq, Limits.MAX_EVENT_COUNT)),
+                poll.call::succeed);
     }
 }

@@ -16,7 +16,9 @@ import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedTreeNode;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class FeedMigration {
     private final LeaderLog log;
     private final StoreReader reader;
     private final Sweep<FeedTreeNode> reservationSweep;
+    private final List<Runnable> completionActions = new ArrayList<>();
     private boolean running;
 
     /** A row has changed since the running sweeps have read it. */
@@ -61,6 +64,10 @@ final class FeedMigration {
             }
             reader.scheduler().enqueue(reservationSweep::start);
         }
+    }
+
+    void addCompletionAction(Runnable action) {
+        completionActions.add(action);
     }
 
     /** Returns {@code reservation} with its feed and leg. They are provisional if the pass has yet to reach it. */
@@ -133,11 +140,13 @@ final class FeedMigration {
             start();
         } else {
             log.append(LogRecord.newBuilder().setFeedsReplayed(true)).markAwaited();
+            completionActions.forEach(reader.scheduler()::enqueue);
+            completionActions.clear();
         }
     }
 
     private static Page<Update> listUpdates(History history, ByteString cursor) {
-        var trees = new FeedTrees(history).listTrees(cursor);
+        Page<List<FeedTreeNode>> trees = new FeedTrees(history).listTrees(cursor);
         return new Page<>(
                 trees.rows().stream()
                         .flatMap(nodes -> new FeedRepair(history, nodes).listUpdates().stream())

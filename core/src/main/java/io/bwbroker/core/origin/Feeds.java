@@ -9,6 +9,7 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
+import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.feed.Revisions;
 import io.bwbroker.core.model.ledger.Disruptions;
@@ -68,9 +69,9 @@ final class Feeds {
         this.reader = reader;
         this.clockGuard = clockGuard;
         this.environment = environment;
-        this.migration = new FeedMigration(this, reader);
+        this.migration = new FeedMigration(this, reader, state.getDomainId());
         if (!isIndexed()) {
-            reader.scheduler().enqueue(migration::start);
+            migration.start();
         }
     }
 
@@ -80,7 +81,12 @@ final class Feeds {
     }
 
     boolean isIndexed() {
-        return state.getHeader().getFeedsIndexed();
+        return state.getHeaderView().getFeedsReplayed();
+    }
+
+    /** Requires that {@link #isIndexed} is false. */
+    void runAfterMigration(Runnable action) {
+        migration.addCompletionAction(action);
     }
 
     void checkIndexed() {
@@ -266,6 +272,14 @@ final class Feeds {
         }
         Reservation member = migration.assignFeed(reservation);
         Reservation stored = log.findReservation(Reservations.createKey(member));
+        if (receipt == null && stored != null && LegacyMembers.lacksFeed(stored)) {
+            // The feed's row is incomplete, so its intent must not enter a receipt.
+            return LogRecord.newBuilder().setReservation(reservation);
+        }
+        if (receipt != null && isChange(member) && (member.getMigrated() || !isIndexed())) {
+            // The records of format version 2 carry no intent, and return in any order.
+            migration.start();
+        }
         boolean known = stored != null && (Reservations.wasConfirmed(stored) || isListed(stored));
         if (stored != null && known && !Reservations.isUnreleased(stored)) {
             return LogRecord.newBuilder().setReservation(member);

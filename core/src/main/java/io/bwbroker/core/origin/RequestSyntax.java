@@ -124,13 +124,7 @@ final class RequestSyntax {
 
     /** Returns the ID of the reservation that {@code request} refers to, or null. */
     static @Nullable String findReferencedId(ReservationRequest request) {
-        if (request.hasExtendedRequestId()) {
-            return request.getExtendedRequestId();
-        }
-        if (request.hasReplaces()) {
-            return request.getReplaces();
-        }
-        return request.hasDiverseFrom() ? request.getDiverseFrom() : null;
+        return Requests.findReferencedId(request);
     }
 
     static long computeDurationS(long startS, long endS) {

@@ -6,6 +6,7 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.ClockGuard;
@@ -386,7 +387,7 @@ final class Transaction {
             log.append(RecordCodec.encodeCompletion(first.key)).runWhenDurable(this::finish);
             return;
         }
-        if (group != null && awaitRecoveredReleases(group)) {
+        if (awaitMigration() || (group != null && awaitRecoveredReleases(group))) {
             return;
         }
         List<Release> releases = coordinator.appendConfirmation(
@@ -397,6 +398,21 @@ final class Transaction {
             first.reservation = coordinator.getFeeds().addLists(first.reservation);
         }
         finishAfterReleases(releases);
+    }
+
+    /** Returns true if a member of format version 2 joins a feed that is not built yet, and confirms after that. */
+    private boolean awaitMigration() {
+        if (coordinator.getFeeds().isIndexed()
+                || members.stream().noneMatch(member -> LegacyMembers.lacksFeed(member.reservation))) {
+            return false;
+        }
+        coordinator.getFeeds().runAfterMigration(() -> {
+            // A write-off may have ended the transaction meanwhile.
+            if (Reservations.isCommitting(members.getFirst().reservation)) {
+                confirm();
+            }
+        });
+        return true;
     }
 
     /** Returns true if {@code decided} releases a recovered reservation that is still {@code COMMITTING}, and confirms after it. */

@@ -102,34 +102,6 @@ public final class FeedEditor {
         return this;
     }
 
-    /**
-     * Adds a reservation that an earlier release has stored, after the one that it refers to. Their order is otherwise unknown, so
-     * the intent is derived anew from the first reservation's chain of replacements, and from all that is booked.
-     */
-    public FeedEditor addStored(Reservation stored) {
-        putReservation(stored);
-        if (Reservations.isPrimary(stored)
-                && stored.getRequest().hasReplaces()
-                && stored.getRootRequestId().isEmpty()) {
-            intent.setPrimary(Reservations.getLeg(stored));
-            replacePrimary(stored, stored);
-        }
-        List<Reservation> booked = getState().listBooked();
-        booked.stream()
-                .filter(other -> Reservations.isPrimary(other)
-                        && other.getStartS() <= intent.getEndS()
-                        && other.getEndS() > intent.getStartS())
-                .findFirst()
-                .ifPresent(this::fitInterval);
-        intent.clearBackups();
-        booked.stream().filter(other -> !Reservations.isPrimary(other)).forEach(backup -> addBackup(backup, backup));
-        feed.setReleased(booked.isEmpty() && !Reservations.isSettled(stored));
-        if (Reservations.isBooked(stored) && stored.getDisruptionsCount() > 0) {
-            addOutage(stored.getDisruptionsList().getLast());
-        }
-        return this;
-    }
-
     /** Records that an {@code IMPAIRED} event reports {@code outage}. */
     public FeedEditor addOutage(Disruption outage) {
         feed.setReportedOutage(outage).clearRefusedReroutes();

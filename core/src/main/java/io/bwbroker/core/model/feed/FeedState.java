@@ -99,7 +99,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
     }
 
     /** Returns the feed that consists of {@code reservation} alone. */
-    private static FeedState deriveFrom(Reservation reservation) {
+    static FeedState deriveFrom(Reservation reservation) {
         ReservationRequest request = Requests.getEffective(reservation);
         Feed.Builder feed = Feed.newBuilder()
                 .setCustomer(reservation.getCustomer())

@@ -2,6 +2,7 @@ package io.bwbroker.core.model.ledger;
 
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.ReservationRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the request of a stored reservation. */
 public final class Requests {
@@ -24,6 +25,17 @@ public final class Requests {
     /** Returns the request whose {@code max_price_micros} limits the total. That of a reroute holds what remains of its budget. */
     public static ReservationRequest getPriceTerms(Reservation reservation) {
         return reservation.getRequest().getReroute() ? reservation.getRequest() : getEffective(reservation);
+    }
+
+    /** Returns the request ID of the reservation that {@code request} extends, replaces or is a backup of. */
+    public static @Nullable String findReferencedId(ReservationRequest request) {
+        if (request.hasExtendedRequestId()) {
+            return request.getExtendedRequestId();
+        }
+        if (request.hasReplaces()) {
+            return request.getReplaces();
+        }
+        return request.hasDiverseFrom() ? request.getDiverseFrom() : null;
     }
 
     public static boolean hasCustomerPriceLimit(ReservationRequest effective) {
