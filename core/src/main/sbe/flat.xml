@@ -26,7 +26,8 @@
     </set>
   </types>
 
-  <!-- As Offer, without a header. It is followed by its FlatTiers, and a list of offers is their concatenation. -->
+  <!-- As Offer, without a header. It is followed by its FlatTiers, and a list of offers is their concatenation.
+       In the log only, bit 30 of tierCount adds an int32 length and an Offer with parts and parts_mac. -->
   <sbe:message name="FlatOffer" id="100">
     <field name="priceMicros" id="100" type="int64"/>
     <field name="usageMicros" id="101" type="int64"/>
@@ -49,7 +50,8 @@
     <data name="offers" id="6" type="ShortBytes" description="This domain's offer, without a MAC."/>
     <data name="extension" id="7" type="LongBytes" description="A Hold with only context, replacement and overlaps."/>
   </sbe:message>
-  <!-- At the origin, an empty extension means that the open request becomes COMMITTING with the hold's path and the offers' prices. -->
+  <!-- At the origin, an empty extension means that the open request becomes COMMITTING with the hold's path and the offers' prices.
+       A byte after the extension stands for CommitRecord.parts_dropped. -->
   <sbe:message name="CommitRecord" id="2">
     <field name="holdSeq" id="10" type="int64"/>
     <field name="timeMs" id="2" type="int64"/>

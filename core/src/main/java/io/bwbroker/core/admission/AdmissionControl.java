@@ -8,17 +8,18 @@ import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.routing.Topology;
+import io.bwbroker.core.model.tariff.PricedParts;
+import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.core.model.tariff.Tariff;
 import io.bwbroker.proto.Admission;
 import io.bwbroker.proto.Allocation;
-import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.PriceScope;
+import io.bwbroker.proto.PricedPart;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Terms;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -191,36 +192,23 @@ public final class AdmissionControl {
                     .setScope(ratedNeighbours.isEmpty() ? Refusal.Scope.DOMAIN : Refusal.Scope.UPSTREAM)
                     .build());
         }
-        return new Verdict.Admissible(
-                load, offerTemplate.withFirstPrice(priceMicros, usageMicros), contended, null, List.of());
+        OfferList offer = offerTemplate.withFirstPrice(priceMicros, usageMicros);
+        if (tariff.hasTimeOfDayRates()) {
+            List<PricedPart> parts = listParts(local, PricedParts.createBlock(startS, endS, load.mbps()));
+            offer = OfferList.copyOf(List.of(offer.getFirst().toBuilder()
+                    .addAllParts(Purchase.compactParts(parts, local.getDomainCount()))
+                    .build()));
+        }
+        return new Verdict.Admissible(load, offer, contended, null, List.of());
     }
 
-    /**
-     * Returns {@code offer} without the rise of the rates since {@code old} was sold, for the bandwidth and time that both have. The
-     * rise is the ratio of the two prices of all of {@code old}, so unchanged time-of-day rates give no discount.
-     */
-    public Offer keepOldPrice(Offer offer, Allocation allocation, Hold old) {
-        Allocation sold = old.getAllocation();
-        long startS = Math.max(sold.getStartS(), allocation.getStartS());
-        long endS = Math.min(sold.getEndS(), allocation.getEndS());
-        BigInteger presentMicros =
-                tariff.computeUsageMicros(old.getUpstreamDomain(), sold.getMbps(), sold.getStartS(), sold.getEndS());
-        BigInteger riseMicros =
-                presentMicros.subtract(BigInteger.valueOf(old.getOffer().getUsageMicros()));
-        if (startS >= endS || riseMicros.signum() <= 0) {
-            return offer;
-        }
-        long discountMicros = tariff.computeUsageMicros(
-                        allocation.getUpstreamDomain(), Math.min(sold.getMbps(), allocation.getMbps()), startS, endS)
-                .multiply(riseMicros)
-                .add(presentMicros)
-                .subtract(BigInteger.ONE)
-                .divide(presentMicros)
-                .longValueExact();
-        return offer.toBuilder()
-                .setPriceMicros(offer.getPriceMicros() - discountMicros)
-                .setUsageMicros(offer.getUsageMicros() - discountMicros)
-                .build();
+    /** Returns {@code block} of {@code local} with the rates and tiers of these terms. */
+    public List<PricedPart> listParts(LocalAttempt local, PricedPart.Block block) {
+        return tariff.listParts(local.getUpstreamDomain(), block).stream()
+                .map(part -> part.toBuilder()
+                        .addAllRefundTiers(terms.getRefundTiersList())
+                        .build())
+                .toList();
     }
 
     private Refusal refuseForCapacity(

@@ -241,8 +241,7 @@ abstract class Negotiation extends Operation {
                         : ReplacementProofs.addProofs(
                                         getAttemptContext().toBuilder(), replacedAttemptRecord, decoded.key())
                                 .addAllDisruptions(listReplacedDisruptions())
-                                .setKeepsPrice(
-                                        !reservation.getOriginalRequestId().isEmpty())
+                                .setKeepsPrice(true)
                                 .build());
         coordinator.registerAttempt(local, this);
         return addReplacedAttempts(local);
@@ -324,11 +323,6 @@ abstract class Negotiation extends Operation {
     final void cancel() {
         abandonRoute();
         coordinator.removeNegotiation(this);
-    }
-
-    /** Returns the origin's attempt record of the reservation that is being replaced, or null. */
-    final @Nullable AttemptRecord getReplacedAttemptRecord() {
-        return replacedAttemptRecord;
     }
 
     private List<Disruption> listReplacedDisruptions() {

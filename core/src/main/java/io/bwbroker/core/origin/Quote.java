@@ -2,15 +2,13 @@ package io.bwbroker.core.origin;
 
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.model.ledger.Billing;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.proto.Alternatives;
 import io.bwbroker.proto.AttemptContext;
-import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,16 +62,10 @@ final class Quote extends Negotiation {
         for (int i = 0; i < offers.size(); i++) {
             quote.getHopsBuilder(i).setOffer(offers.get(i));
         }
-        AttemptRecord replaced = getReplacedAttemptRecord();
-        if (replaced != null) {
-            AttemptRecord released = replaced.toBuilder()
-                    .setReleasedAtS(reservation.getArrivalMs() / 1000)
-                    .build();
-            quote.setReplacedCreditMicros(
-                    Arrays.stream(Billing.computeRefundsMicros(released)).sum()
-                            + offers.stream()
-                                    .mapToLong(Offer::getReplacementCreditMicros)
-                                    .sum());
+        Reservation old = coordinator.getFeeds().findReplaced(reservation);
+        if (old != null) {
+            quote.setReplacedCreditMicros(Reservations.sumCreditsMicros(
+                    Release.beginReplacement(coordinator.getLog(), old, quote.build(), offers)));
         }
         finishQuote(quote.build());
     }

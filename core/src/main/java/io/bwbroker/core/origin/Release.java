@@ -8,7 +8,6 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Sweep;
-import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Hop;
@@ -139,11 +138,6 @@ final class Release extends Operation {
         AttemptRecord.Builder credited = oldRecord.toBuilder();
         if (!newOffers.isEmpty()) {
             List<String> newDomains = Lists.transform(replacement.getHopsList(), Hop::getDomain);
-            Allocation allocation = Allocation.newBuilder()
-                    .setMbps(replacement.getMbps())
-                    .setStartS(replacement.getStartS())
-                    .setEndS(replacement.getEndS())
-                    .build();
             List<Offer> oldOffers = listOffers(oldRecord);
             credited.clearExtraCreditsMicros();
             for (int oldIndex = 0; oldIndex < oldOffers.size(); oldIndex++) {
@@ -154,7 +148,7 @@ final class Release extends Operation {
                 credited.addExtraCreditsMicros(
                         newIndex < 0
                                 ? 0
-                                : Billing.computeReplacement(oldHold, allocation, newOffers.get(newIndex), releasedAtS)
+                                : Billing.computeReplacement(oldHold, newOffers.get(newIndex), releasedAtS)
                                         .getCreditMicros());
             }
         }

@@ -34,8 +34,8 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
                 .addAllCommitReceipts(ReceiptSealer.limitSize(attemptRecord.getCommitReceiptsList()))
                 .addAllReleaseReceipts(ReceiptSealer.limitSize(attemptRecord.getReleaseReceiptsList()));
         if (hold.getUpstreamDomain().equals(neighbourId)) {
-            record.addOffers(hold.getOffer().toBuilder()
-                    .setMac(signer.computeMac(hold, attemptRecord.getDownstreamOffersList())));
+            record.addOffers(
+                    signer.signOffer(hold.getAttempt(), hold.getOffer(), attemptRecord.getDownstreamOffersList()));
             if (attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()) {
                 record.addAllReleaseTimesS(Billing.listReleaseTimesS(attemptRecord))
                         .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
@@ -83,10 +83,11 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
     }
 
     private @Nullable VerifiedRecord verifyVote(LocalAttempt local, BorderRecord record, List<ByteString> receipts) {
-        Offer offer = record.getOffers(0).toBuilder().clearMac().build();
+        Offer offer = record.getOffers(0).toBuilder().clearMac().clearPartsMac().build();
         List<Offer> downstreamOffers = record.getOffersList().subList(1, record.getOffersCount());
-        long mac = signer.computeMac(local.key(), offer, downstreamOffers);
-        if (mac != record.getOffers(0).getMac()) {
+        Offer signed = signer.signOffer(local.key(), offer, downstreamOffers);
+        if (signed.getMac() != record.getOffers(0).getMac()
+                || signed.getPartsMac() != record.getOffers(0).getPartsMac()) {
             return null;
         }
         CommitReceipt receipt = CommitReceipt.newBuilder().setOffer(offer).build();

@@ -122,11 +122,7 @@ final class RecoveredReplacements {
         AttemptRecord old = ReplacementProofs.findReplacedAttemptRecord(record.local(), findAttemptRecord, signer);
         return old == null
                 ? null
-                : Billing.computeReplacement(
-                        old.getHold(),
-                        record.local().createAllocation().build(),
-                        receipt.getOffer(),
-                        getReleaseTimeS(record));
+                : Billing.computeReplacement(old.getHold(), receipt.getOffer(), getReleaseTimeS(record));
     }
 
     private static long getReleaseTimeS(VerifiedRecord replacement) {

@@ -11,6 +11,7 @@ import io.bwbroker.core.model.codec.Load;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.core.state.ClockGuard;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -22,7 +23,6 @@ import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.Overlap;
 import io.bwbroker.proto.PriceScope;
 import io.bwbroker.proto.Refusal;
-import io.bwbroker.proto.Replacement;
 import io.bwbroker.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,29 +138,21 @@ record Admitter(
     }
 
     private Verdict.Admissible addReplacement(LocalAttempt local, Verdict.Admissible verdict, Hold old) {
-        Allocation allocation = verdict.allocation();
-        Offer offer = local.context().getKeepsPrice()
-                ? state.getConfig().getAdmission().keepOldPrice(verdict.offer(), allocation, old)
-                : verdict.offer();
-        Replacement.Builder replacement = Billing.computeReplacement(
-                old,
-                allocation,
-                offer,
-                clockGuard.boundEventTimeS(local.attempt().getArrivalMs() / 1000));
-        if (Disruptions.affectInterval(
-                local.context().getDisruptionsList(),
-                old.getAllocation().getStartS(),
-                old.getAllocation().getEndS())) {
-            // The tiers keep nothing of a disrupted reservation.
-            replacement.clearCarriedMicros();
-        }
+        long takeoverS = clockGuard.boundEventTimeS(local.getArrivalMs() / 1000);
+        Allocation sold = old.getAllocation();
+        Offer offer = new Purchase(old.getOffer(), sold)
+                .createReplacementOffer(
+                        new Purchase(verdict.offer(), verdict.allocation()),
+                        block -> state.getConfig().getAdmission().listParts(local, block),
+                        takeoverS,
+                        Disruptions.affectInterval(
+                                local.context().getDisruptionsList(), sold.getStartS(), sold.getEndS()),
+                        local.getDomainCount());
         return new Verdict.Admissible(
                 verdict.load(),
-                OfferList.copyOf(List.of(offer.toBuilder()
-                        .setCarriedMicros(replacement.getCarriedMicros())
-                        .build())),
+                OfferList.copyOf(List.of(offer)),
                 verdict.contended(),
-                replacement.build(),
+                Billing.computeReplacement(old, offer, takeoverS).build(),
                 verdict.overlaps());
     }
 

@@ -34,8 +34,9 @@ record CommitHandler(
     void onCommit(LocalAttempt local, OfferList offers, ReceiptList receipts) {
         Participation participation = participations.find(local.getAttemptKey());
         if (participation != null && participation.isHolding()) {
-            Vote vote = getVote(participation, offers);
-            if (offers.getFirstMac() != vote.getOffers().getFirstMac()) {
+            boolean partsDropped = participation.hold.getOffer().hasParts() && !offers.hasParts();
+            Vote vote = getVote(participation, offers, partsDropped);
+            if (!hasEqualMacs(offers, vote.getOffers())) {
                 sender.logRejection(local, "COMMIT with a wrong MAC");
                 return;
             }
@@ -45,7 +46,8 @@ record CommitHandler(
                     vote.getDownstreamOffers(),
                     addOwnReceipt(local, upstreamReceipts, vote::getReceipt),
                     null,
-                    false);
+                    false,
+                    partsDropped);
         }
         if (!forwardCommit(local)) {
             writtenOff.interceptCommit(local);
@@ -60,7 +62,7 @@ record CommitHandler(
                 local,
                 ReceiptList.EMPTY,
                 () -> commitReceipts.createReceipt(local, participation.hold, downstreamOffers, decided));
-        appendCommit(participation, downstreamOffers, receipts, decided, derivable);
+        appendCommit(participation, downstreamOffers, receipts, decided, derivable, /* partsDropped= */ false);
     }
 
     /** {@code decided} is null unless this domain is the origin. */
@@ -69,7 +71,8 @@ record CommitHandler(
             OfferList downstreamOffers,
             ReceiptList receipts,
             @Nullable Reservation decided,
-            boolean derivable) {
+            boolean derivable,
+            boolean partsDropped) {
         if (participation.hold.getExtension().hasContext()) {
             releases.releaseIfUntracked(participation.hold.toHold());
         }
@@ -86,6 +89,9 @@ record CommitHandler(
                 decided == null || derivable
                         ? LogRecord.getDefaultInstance()
                         : LogRecord.newBuilder().setReservation(decided).build());
+        if (partsDropped) {
+            commit = commit.withPartsDropped();
+        }
         participation.entry = log.append(decided == null ? commit : commit.withDecided(decided));
         participation.entry.markAwaited();
         if (decided != null && !decided.getGroupId().isEmpty()) {
@@ -138,11 +144,16 @@ record CommitHandler(
     }
 
     /** Only the vote of an earlier leader, or an earlier vote of this one, needs its MAC computed again. */
-    private Vote getVote(Participation participation, OfferList offers) {
+    private Vote getVote(Participation participation, OfferList offers, boolean partsDropped) {
+        LoggedHold hold = partsDropped ? participation.hold.dropParts() : participation.hold;
         Vote last = participation.vote;
         return last != null && last.getOffers().equals(offers)
                 ? last
-                : new Vote(signer, commitReceipts, participation.local, participation.hold, offers.dropFirst());
+                : new Vote(signer, commitReceipts, participation.local, hold, offers.dropFirst());
+    }
+
+    private static boolean hasEqualMacs(OfferList first, OfferList second) {
+        return first.getFirstMac() == second.getFirstMac() && first.getFirstPartsMac() == second.getFirstPartsMac();
     }
 
     /** The last domain has no one to give a receipt to. Upstream keeps its offer. */

@@ -1,10 +1,10 @@
 package io.bwbroker.core.signalling;
 
 import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.model.codec.LoggedHold;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
@@ -32,8 +32,33 @@ public final class OfferSigner {
         return computeMac(hold.getAttempt(), hold.getOffer(), downstreamOffers);
     }
 
-    public long computeMac(LoggedHold hold, List<Offer> downstreamOffers) {
-        return computeMac(hold.getAttemptKey(), hold.getOffer(), OfferList.copyOf(downstreamOffers));
+    /** Returns this domain's {@code offer} with its MACs, followed by {@code downstreamOffers}. */
+    public OfferList signOffers(ByteString attempt, OfferList offer, OfferList downstreamOffers) {
+        long offerMac = computeMac(attempt, offer, downstreamOffers);
+        long partsMac = computePartsMac(offerMac, offer, downstreamOffers);
+        OfferList signed = partsMac == 0
+                ? offer
+                : OfferList.copyOf(List.of(
+                        offer.getFirst().toBuilder().setPartsMac(partsMac).build()));
+        return signed.createVote(offerMac, downstreamOffers);
+    }
+
+    /** Returns this domain's {@code offer} with its MACs. */
+    public Offer signOffer(ByteString attempt, Offer offer, List<Offer> downstreamOffers) {
+        return signOffers(attempt, OfferList.copyOf(List.of(offer)), OfferList.copyOf(downstreamOffers))
+                .getFirst();
+    }
+
+    /** A domain of format version 3 drops all parts and their MACs, so {@code offerMac} cannot cover them. Returns 0 without parts. */
+    long computePartsMac(long offerMac, OfferList offer, OfferList downstreamOffers) {
+        if (!offer.hasParts() && !downstreamOffers.hasParts()) {
+            return 0;
+        }
+        // The input of the other MAC starts with a length.
+        Hasher hasher = mac.newHasher().putInt(-1).putLong(offerMac);
+        offer.writeBytes(hasher);
+        downstreamOffers.writeBytes(hasher);
+        return hasher.hash().asLong();
     }
 
     public long computeMac(ByteString attempt, Offer offer, List<Offer> downstreamOffers) {

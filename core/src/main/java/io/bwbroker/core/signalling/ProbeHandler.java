@@ -139,8 +139,9 @@ final class ProbeHandler {
                             verdict.replacement() == null
                                     ? verdict.offer()
                                     : verdict.offer().toBuilder()
-                                            .setReplacementCreditMicros(
-                                                    verdict.replacement().getCreditMicros())
+                                            .setReplacementCreditMicros(Math.min(
+                                                    verdict.replacement().getCreditMicros(),
+                                                    verdict.offer().getPriceMicros()))
                                             .build())
                     .addAllOffers(downstreamAnswer.getOffersList());
             if (type == Signal.Type.QUOTE) {

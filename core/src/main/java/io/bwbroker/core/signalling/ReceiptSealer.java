@@ -185,7 +185,9 @@ public final class ReceiptSealer {
 
     /** The result must stay secret, because it is also the MAC of an offer without a price. */
     private long computeSubject(ByteString attempt, List<Offer> downstreamOffers) {
-        return signer.computeMac(attempt, UNPRICED_OFFER, OfferList.copyOf(downstreamOffers));
+        OfferList offers = OfferList.copyOf(downstreamOffers);
+        long mac = signer.computeMac(attempt, UNPRICED_OFFER, offers);
+        return mac ^ signer.computePartsMac(mac, UNPRICED_OFFER, offers);
     }
 
     private ByteString sealReceipt(byte kind, long subject, MessageLite receipt) {

@@ -38,8 +38,9 @@ final class Vote implements PeerSignal {
         OfferList result = offers;
         if (result == null) {
             // The origin's vote never leaves the domain.
-            long mac = local.isOrigin() ? 0 : signer.computeMac(hold, downstreamOffers);
-            result = hold.getOffer().createVote(mac, downstreamOffers);
+            result = local.isOrigin()
+                    ? hold.getOffer().createVote(0, downstreamOffers)
+                    : signer.signOffers(hold.getAttemptKey(), hold.getOffer(), downstreamOffers);
             offers = result;
         }
         return result;

@@ -20,15 +20,12 @@ import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.LinkCapacity;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.Overlap;
-import io.bwbroker.proto.Pricing;
-import io.bwbroker.proto.Rate;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Termination;
 import io.bwbroker.simulation.federation.CommittedLog.Write;
 import io.bwbroker.simulation.federation.Envelope;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -53,6 +50,7 @@ public final class DomainModel {
     private final Set<Set<String>> concurrentRequestIds = new HashSet<>();
 
     private final String id;
+    private final PriceChecker prices = new PriceChecker();
     private final Map<ByteString, Hold> holds = new LinkedHashMap<>();
     private final Map<ByteString, Allocation> allocations = new LinkedHashMap<>();
     private final Map<ByteString, AttemptRecord> attemptRecords = new HashMap<>();
@@ -166,40 +164,7 @@ public final class DomainModel {
                 "%s holds %s during an outage",
                 id,
                 allocation);
-        Pricing pricing = config.getTerms().getPricing();
-        long durationS = allocation.getEndS() - allocation.getStartS();
-        long rateMicros = pricing.getRatesList().stream()
-                .filter(rate -> rate.getNeighbour().equals(hold.getUpstreamDomain()))
-                .mapToLong(Rate::getMicrosPerGbpsHour)
-                .findFirst()
-                .orElse(pricing.getMicrosPerGbpsHour());
-        long expectedMicros = pricing.getSetupFeeMicros()
-                + BigInteger.valueOf(rateMicros)
-                        .multiply(BigInteger.valueOf(allocation.getMbps()))
-                        .multiply(BigInteger.valueOf(durationS))
-                        .add(BigInteger.valueOf(3_599_999))
-                        .divide(BigInteger.valueOf(3_600_000))
-                        .longValueExact();
-        long toleranceMicros = 0;
-        if (hold.getContext().getKeepsPrice() && hold.hasReplacement()) {
-            Hold old = findAttemptRecord(hold.getContext().getReplacedAttempt()).getHold();
-            Allocation sold = old.getAllocation();
-            double oldRate =
-                    (double) old.getOffer().getUsageMicros() / sold.getMbps() / (sold.getEndS() - sold.getStartS());
-            long keptS = Math.max(
-                    0,
-                    Math.min(sold.getEndS(), allocation.getEndS())
-                            - Math.max(sold.getStartS(), allocation.getStartS()));
-            expectedMicros -= Math.round(Math.max(0, rateMicros / 3_600_000.0 - oldRate)
-                    * keptS
-                    * Math.min(sold.getMbps(), allocation.getMbps()));
-            toleranceMicros = 2;
-        }
-        verify(
-                Math.abs(hold.getOffer().getPriceMicros() - expectedMicros) <= toleranceMicros,
-                "expectedMicros=%s in %s",
-                expectedMicros,
-                hold);
+        prices.checkHold(hold, config.getTerms().getPricing());
 
         String upstream = hold.getUpstreamDomain();
         if (!upstream.isEmpty() && config.getTerms().getAdmission().hasMaxHoldsPerNeighbour()) {

@@ -19,21 +19,36 @@ public record LoggedCommit(
         OfferList getDownstreamOffers,
         ReceiptList getReceipts,
         LogRecord getExtension,
+        boolean getPartsDropped,
         @Nullable Reservation getDecided)
         implements LoggedRecord {
     /** Converts a commit that an earlier format version or a recovery has logged in protobuf. */
     public static LoggedCommit fromMessage(CommitRecord commit) {
-        return RecordCodec.encodeCommit(
+        LoggedCommit logged = RecordCodec.encodeCommit(
                 commit.getHoldSeq(),
                 commit.getTimeMs(),
                 OfferList.copyOf(commit.getDownstreamOffersList()),
                 ReceiptList.copyOf(commit.getReceiptsList()),
                 LogRecord.getDefaultInstance());
+        return commit.getPartsDropped() ? logged.withPartsDropped() : logged;
+    }
+
+    public LoggedCommit withPartsDropped() {
+        ByteString record = getRecord.concat(ByteString.copyFrom(new byte[] {1}));
+        return new LoggedCommit(
+                record, getHoldSeq, getTimeMs, getDownstreamOffers, getReceipts, getExtension, true, getDecided);
     }
 
     public LoggedCommit withDecided(Reservation decided) {
         return new LoggedCommit(
-                getRecord, getHoldSeq, getTimeMs, getDownstreamOffers, getReceipts, getExtension, decided);
+                getRecord,
+                getHoldSeq,
+                getTimeMs,
+                getDownstreamOffers,
+                getReceipts,
+                getExtension,
+                getPartsDropped,
+                decided);
     }
 
     public CommitRecord toCommitRecord() {
@@ -42,6 +57,7 @@ public record LoggedCommit(
                 .addAllDownstreamOffers(getDownstreamOffers)
                 .addAllReceipts(getReceipts)
                 .setTimeMs(getTimeMs)
+                .setPartsDropped(getPartsDropped)
                 .build();
     }
 

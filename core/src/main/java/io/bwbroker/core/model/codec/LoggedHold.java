@@ -140,6 +140,13 @@ public final class LoggedHold implements LoggedRecord {
                 : createDecision(attempt, seq, timeMs, attempt.getReservationId());
     }
 
+    /** Returns the hold as a commit with {@code parts_dropped} leaves it. */
+    public LoggedHold dropParts() {
+        Hold.Builder hold = toHold().toBuilder();
+        hold.getOfferBuilder().clearParts();
+        return fromMessage(hold.build());
+    }
+
     public Hold toHold() {
         if (message == null) {
             message = createMessage(attempt, seq, timeMs, toAllocation(), offer.getFirst())

@@ -1,6 +1,9 @@
 package io.bwbroker.core.model.codec;
 
+import com.google.common.hash.PrimitiveSink;
+import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.flat.FlatBuffer;
@@ -19,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OfferList extends AbstractList<Offer> {
     public static final OfferList EMPTY = new OfferList(new byte[0], 0, 0);
+
+    /** In {@code tierCount}: the tiers are followed by a length and an {@code Offer} with only {@code parts} and {@code parts_mac}. */
+    private static final int EXTENSION_FLAG = 1 << 30;
+
+    /** Of a list with extensions. The longest path has 15 KiB without its parts, and a commit record holds 64 KiB. */
+    private static final int MAX_EXTENDED_BYTES = 40 << 10;
 
     private static final int OFFER_BYTES = FlatOfferEncoder.BLOCK_LENGTH;
     private static final int TIER_BYTES = FlatTierEncoder.BLOCK_LENGTH;
@@ -51,6 +60,9 @@ public final class OfferList extends AbstractList<Offer> {
         int byteCount = 0;
         for (Offer offer : offers) {
             byteCount += OFFER_BYTES + offer.getRefundTiersCount() * TIER_BYTES;
+            byteCount += hasExtension(offer)
+                    ? Integer.BYTES + extractExtension(offer).getSerializedSize()
+                    : 0;
         }
         FlatBuffer buffer = new FlatBuffer(new byte[byteCount]);
         int position = 0;
@@ -61,7 +73,7 @@ public final class OfferList extends AbstractList<Offer> {
                     .usageMicros(offer.getUsageMicros())
                     .mac(offer.getMac())
                     .carriedMicros(offer.getCarriedMicros())
-                    .tierCount(offer.getRefundTiersCount());
+                    .tierCount(offer.getRefundTiersCount() | (hasExtension(offer) ? EXTENSION_FLAG : 0));
             position += OFFER_BYTES;
             for (RefundTier tier : offer.getRefundTiersList()) {
                 new FlatTierEncoder()
@@ -70,17 +82,39 @@ public final class OfferList extends AbstractList<Offer> {
                         .refundPercent(tier.getRefundPercent());
                 position += TIER_BYTES;
             }
+            if (hasExtension(offer)) {
+                byte[] extension = extractExtension(offer).toByteArray();
+                buffer.putInt(position, extension.length, ByteOrder.LITTLE_ENDIAN);
+                buffer.putBytes(position + Integer.BYTES, extension, 0, extension.length);
+                position += Integer.BYTES + extension.length;
+            }
         }
         return new OfferList(buffer.array(), 0, offers.size());
+    }
+
+    private static boolean hasExtension(Offer offer) {
+        return offer.getPartsCount() > 0 || offer.getPartsMac() != 0;
+    }
+
+    private static Offer extractExtension(Offer offer) {
+        return Offer.newBuilder()
+                .addAllParts(offer.getPartsList())
+                .setPartsMac(offer.getPartsMac())
+                .build();
     }
 
     /** Takes ownership of {@code bytes}. Throws {@link IndexOutOfBoundsException} unless they consist of whole offers. */
     static OfferList wrapBytes(byte[] bytes) {
         int count = 0;
         for (int position = 0; position < bytes.length; count++) {
-            long tierBytes = (long) getInt(bytes, position + TIER_COUNT) * TIER_BYTES;
+            int tierField = getInt(bytes, position + TIER_COUNT);
+            long tierBytes = (long) (tierField & ~EXTENSION_FLAG) * TIER_BYTES;
             position = (int)
                     (Objects.checkFromIndexSize((long) position + OFFER_BYTES, tierBytes, bytes.length) + tierBytes);
+            if ((tierField & EXTENSION_FLAG) != 0) {
+                int length = getInt(bytes, position);
+                position = Objects.checkFromIndexSize(position + Integer.BYTES, length, bytes.length) + length;
+            }
         }
         return count == 0 ? EMPTY : new OfferList(bytes, 0, count);
     }
@@ -98,12 +132,27 @@ public final class OfferList extends AbstractList<Offer> {
                 .setUsageMicros(getLong(bytes, position + USAGE))
                 .setMac(getLong(bytes, position + MAC))
                 .setCarriedMicros(getLong(bytes, position + CARRIED));
-        for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+        for (int tier = position + OFFER_BYTES, end = getTiersEnd(position); tier < end; tier += TIER_BYTES) {
             offer.addRefundTiers(RefundTier.newBuilder()
                     .setMinNoticeS(getLong(bytes, tier + MIN_NOTICE))
                     .setRefundPercent(getInt(bytes, tier + REFUND_PERCENT)));
         }
+        if (isExtended(position)) {
+            int start = getTiersEnd(position) + Integer.BYTES;
+            offer.mergeFrom(RecordCodec.parseMessage(
+                    Offer.parser(), UnsafeByteOperations.unsafeWrap(bytes, start, getEnd(position) - start)));
+        }
         return offer.build();
+    }
+
+    /** Returns whether any offer has {@code parts} or {@code parts_mac}. The flat signals have no layout for those. */
+    public boolean hasParts() {
+        for (int position = offset; position < bytes.length; position = getEnd(position)) {
+            if (isExtended(position)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public long getPriceMicros(int index) {
@@ -124,6 +173,10 @@ public final class OfferList extends AbstractList<Offer> {
 
     public long getFirstMac() {
         return getLong(bytes, findPosition(0) + MAC);
+    }
+
+    public long getFirstPartsMac() {
+        return isExtended(findPosition(0)) ? getFirst().getPartsMac() : 0;
     }
 
     public OfferList dropFirst() {
@@ -154,17 +207,21 @@ public final class OfferList extends AbstractList<Offer> {
                     || carriedMicros > usageMicros
                     || usageMicros > priceMicros
                     || priceMicros > Limits.MAX_PRICE_MICROS
-                    || getInt(bytes, position + TIER_COUNT) > Limits.MAX_REFUND_TIERS) {
+                    || getTierCount(position) > Limits.MAX_REFUND_TIERS) {
                 return false;
             }
-            for (int tier = position + OFFER_BYTES, end = getEnd(position); tier < end; tier += TIER_BYTES) {
+            for (int tier = position + OFFER_BYTES, end = getTiersEnd(position); tier < end; tier += TIER_BYTES) {
                 int percent = getInt(bytes, tier + REFUND_PERCENT);
                 if (percent < 0 || percent > 100) {
                     return false;
                 }
             }
         }
-        return true;
+        return !hasParts()
+                || (getByteCount() <= MAX_EXTENDED_BYTES
+                        && stream()
+                                .flatMap(offer -> offer.getPartsList().stream())
+                                .allMatch(PricedParts::isInRange));
     }
 
     /** Returns an upper bound of the bytes that {@link #writeMacInput} writes. */
@@ -172,20 +229,18 @@ public final class OfferList extends AbstractList<Offer> {
         return getByteCount() + count * Integer.BYTES;
     }
 
-    /** Writes the offers as their MACs cover them, from {@code outputOffset} on, and returns the next offset. */
+    /** Writes the offers as {@code Offer.mac} covers them, from {@code outputOffset} on, and returns the next offset. */
     public int writeMacInput(FlatBuffer output, int outputOffset) {
         int next = outputOffset;
-        for (int position = offset; position < bytes.length; ) {
-            int carriedOffset = position + CARRIED;
-            next = copyRange(position, carriedOffset, output, next);
-            position = getEnd(position);
-            if (getLong(bytes, carriedOffset) == 0) {
-                next = copyRange(carriedOffset + Long.BYTES, position, output, next);
-            } else {
+        for (int position = offset; position < bytes.length; position = getEnd(position)) {
+            next = copyRange(position, position + CARRIED, output, next);
+            if (getLong(bytes, position + CARRIED) != 0) {
                 // No count of tiers is negative, so an offer without the field keeps the MAC that is stored for it.
                 output.putInt(next, -1, ByteOrder.LITTLE_ENDIAN);
-                next = copyRange(carriedOffset, position, output, next + Integer.BYTES);
+                next = copyRange(position + CARRIED, position + TIER_COUNT, output, next + Integer.BYTES);
             }
+            output.putInt(next, getTierCount(position), ByteOrder.LITTLE_ENDIAN);
+            next = copyRange(position + OFFER_BYTES, getTiersEnd(position), output, next + Integer.BYTES);
         }
         return next;
     }
@@ -200,6 +255,10 @@ public final class OfferList extends AbstractList<Offer> {
     @Override
     public int hashCode() {
         return List.copyOf(this).hashCode();
+    }
+
+    public void writeBytes(PrimitiveSink sink) {
+        sink.putBytes(bytes, offset, getByteCount());
     }
 
     public int getByteCount() {
@@ -231,7 +290,20 @@ public final class OfferList extends AbstractList<Offer> {
 
     /** Returns the end of the offer at {@code position}. */
     private int getEnd(int position) {
-        return position + OFFER_BYTES + getInt(bytes, position + TIER_COUNT) * TIER_BYTES;
+        int tiersEnd = getTiersEnd(position);
+        return isExtended(position) ? tiersEnd + Integer.BYTES + getInt(bytes, tiersEnd) : tiersEnd;
+    }
+
+    private int getTiersEnd(int position) {
+        return position + OFFER_BYTES + getTierCount(position) * TIER_BYTES;
+    }
+
+    private int getTierCount(int position) {
+        return getInt(bytes, position + TIER_COUNT) & ~EXTENSION_FLAG;
+    }
+
+    private boolean isExtended(int position) {
+        return (getInt(bytes, position + TIER_COUNT) & EXTENSION_FLAG) != 0;
     }
 
     private static int getInt(byte[] bytes, int index) {

@@ -131,7 +131,14 @@ public final class RecordCodec {
                 .putReceipts(receipts.bytes, 0, receipts.bytes.length)
                 .putExtension(extensionBytes, 0, extensionBytes.length);
         return new LoggedCommit(
-                UnsafeByteOperations.unsafeWrap(record), holdSeq, timeMs, downstreamOffers, receipts, extension, null);
+                UnsafeByteOperations.unsafeWrap(record),
+                holdSeq,
+                timeMs,
+                downstreamOffers,
+                receipts,
+                extension,
+                false,
+                null);
     }
 
     public static LoggedRecord encodeRequest(ByteString reservationKey, Reservation undecided) {
@@ -196,15 +203,17 @@ public final class RecordCodec {
         decoder.getOffers(offers, 0, offers.length);
         byte[] receipts = new byte[Objects.checkIndex(decoder.receiptsLength(), record.size())];
         decoder.getReceipts(receipts, 0, receipts.length);
+        int extensionLength = decoder.skipExtension();
         return new LoggedCommit(
                 record,
                 decoder.holdSeq(),
                 decoder.timeMs(),
                 OfferList.wrapBytes(offers),
                 ReceiptList.wrapBytes(receipts),
-                !withExtension || decoder.extensionLength() == 0
+                !withExtension || extensionLength == 0
                         ? LogRecord.getDefaultInstance()
-                        : parseExtension(LogRecord.parser(), record, decoder.skipExtension(), decoder.limit()),
+                        : parseExtension(LogRecord.parser(), record, extensionLength, decoder.limit()),
+                decoder.limit() < record.size(),
                 null);
     }
 

@@ -165,7 +165,7 @@ public final class SignalCodec {
 
     private boolean writeHeld(AttemptSignal held, FrameWriter frame) {
         Entry entry = received.find(held);
-        if (entry == null || held.offers().getByteCount() > FrameWriter.MAX_SHORT_BYTES) {
+        if (entry == null || held.offers().hasParts() || held.offers().getByteCount() > FrameWriter.MAX_SHORT_BYTES) {
             return false;
         }
         frame.writeHeld(entry.number, held.offers());
@@ -174,6 +174,9 @@ public final class SignalCodec {
     }
 
     private AttemptSignal decodeHeld(long number, OfferList offers) throws IOException {
+        if (offers.hasParts()) {
+            throw new IOException("the flat offers of number=" + number + " have an extension");
+        }
         Entry entry = getEntry(sent, number, Signal.Type.HELD);
         recordVote(sent, entry, offers);
         return new AttemptSignal(Signal.Type.HELD, entry.attempt, offers, ReceiptList.EMPTY, number);

@@ -2,19 +2,17 @@ package io.bwbroker.core.model.ledger;
 
 import com.google.common.collect.Lists;
 import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
-import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.Replacement;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,42 +28,19 @@ public final class Billing {
         return totalMicros;
     }
 
-    /** Returns the share of the usage price that the offer's tiers refund for the unused time, rounded down. */
+    /** As {@link Purchase#computeRefundMicros}. */
     public static long computeRefundMicros(Offer offer, Allocation allocation, long releasedAtS) {
-        long durationS = allocation.getEndS() - allocation.getStartS();
-        long unusedS = Math.clamp(allocation.getEndS() - releasedAtS, 0, durationS);
-        return computeRefundableCentimicros(offer, allocation, releasedAtS)
-                .multiply(BigInteger.valueOf(unusedS))
-                .divide(BigInteger.valueOf(durationS * 100))
-                .longValueExact();
+        return new Purchase(offer, allocation).computeRefundMicros(releasedAtS);
     }
 
-    /**
-     * Returns what a domain credits beyond its tiers when {@code allocation} replaces {@code old}: the setup fee, and what the tiers
-     * keep of the bandwidth and time that both have. That share of the new price is never refunded, so the tiers cannot be avoided.
-     */
-    public static Replacement.Builder computeReplacement(
-            Hold old, Allocation allocation, Offer offer, long releasedAtS) {
-        Allocation oldAllocation = old.getAllocation();
-        Offer oldOffer = old.getOffer();
-        long sharedS = Math.min(oldAllocation.getEndS(), allocation.getEndS())
-                - Math.max(releasedAtS, Math.max(oldAllocation.getStartS(), allocation.getStartS()));
-        long carriedMicros = BigInteger.valueOf(oldOffer.getUsageMicros())
-                .multiply(BigInteger.valueOf(100))
-                .subtract(computeRefundableCentimicros(oldOffer, oldAllocation, releasedAtS))
-                .divide(BigInteger.valueOf(100))
-                .multiply(BigInteger.valueOf(Math.max(0, sharedS)))
-                .multiply(BigInteger.valueOf(Math.min(oldAllocation.getMbps(), allocation.getMbps())))
-                .divide(BigInteger.valueOf(oldAllocation.getEndS() - oldAllocation.getStartS())
-                        .multiply(BigInteger.valueOf(oldAllocation.getMbps())))
-                .min(BigInteger.valueOf(offer.getUsageMicros()))
-                .longValueExact();
-        long feeMicros = Math.min(
-                oldOffer.getPriceMicros() - oldOffer.getUsageMicros(), offer.getPriceMicros() - offer.getUsageMicros());
+    /** Returns what a domain credits beyond its tiers when the replacement with {@code offer} takes over from {@code old}. */
+    public static Replacement.Builder computeReplacement(Hold old, Offer offer, long takeoverS) {
+        long creditMicros =
+                new Purchase(old.getOffer(), old.getAllocation()).computeReplacementCreditMicros(offer, takeoverS);
         return Replacement.newBuilder()
                 .setReplacedSeq(old.getDecision().getSeq())
-                .setCarriedMicros(carriedMicros)
-                .setCreditMicros(feeMicros + carriedMicros);
+                .setCarriedMicros(offer.getCarriedMicros())
+                .setCreditMicros(Math.min(creditMicros, old.getOffer().getPriceMicros()));
     }
 
     /** Returns {@code attemptRecord} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
@@ -108,38 +83,15 @@ public final class Billing {
      */
     private static long computeDisruptionCreditMicros(
             Offer offer, Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
-        long durationS = allocation.getEndS() - allocation.getStartS();
-        long deliveredMicros = BigInteger.valueOf(offer.getUsageMicros())
-                .multiply(BigInteger.valueOf(
-                        durationS - Disruptions.countUndeliveredS(allocation, disruptions, releasedAtS)))
-                .divide(BigInteger.valueOf(durationS))
-                .longValueExact();
+        long deliveredMicros = new Purchase(offer, allocation)
+                .computeUsageMicros(Disruptions.listDeliveredBlocks(allocation, disruptions, releasedAtS));
         return offer.getPriceMicros() - deliveredMicros - computeRefundMicros(offer, allocation, releasedAtS);
-    }
-
-    /** Returns hundredths of a micro for the whole interval. The domain keeps the larger of the tier's share and the carried one. */
-    private static BigInteger computeRefundableCentimicros(Offer offer, Allocation allocation, long releasedAtS) {
-        return BigInteger.valueOf(offer.getUsageMicros())
-                .multiply(BigInteger.valueOf(getRefundPercent(offer, allocation, releasedAtS)))
-                .min(BigInteger.valueOf(offer.getUsageMicros() - offer.getCarriedMicros())
-                        .multiply(BigInteger.valueOf(100)));
     }
 
     private static boolean isDisrupted(AttemptRecord attemptRecord) {
         Allocation allocation = attemptRecord.getHold().getAllocation();
         return Disruptions.affectInterval(
                 attemptRecord.getDisruptionsList(), allocation.getStartS(), allocation.getEndS());
-    }
-
-    private static int getRefundPercent(Offer offer, Allocation allocation, long releasedAtS) {
-        long noticeS = Math.max(0, allocation.getStartS() - releasedAtS);
-        return offer.getRefundTiersCount() == 0
-                ? 100
-                : offer.getRefundTiersList().stream()
-                        .filter(tier -> tier.getMinNoticeS() <= noticeS)
-                        .max(Comparator.comparingLong(RefundTier::getMinNoticeS))
-                        .map(RefundTier::getRefundPercent)
-                        .orElse(0);
     }
 
     /** Returns when each domain has released, from this one on. {@code attemptRecord} has its release time set. */

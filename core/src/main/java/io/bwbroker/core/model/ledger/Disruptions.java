@@ -1,12 +1,17 @@
 package io.bwbroker.core.model.ledger;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.bwbroker.core.api.Limits;
+import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.proto.Allocation;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
@@ -197,18 +202,17 @@ public final class Disruptions {
         return disruptions.stream().anyMatch(disruption -> overlaps(disruption, startS, endS));
     }
 
-    /** Returns the seconds of {@code allocation} that are disrupted or follow {@code releasedAtS}. */
-    static long countUndeliveredS(Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
-        long deliveryEndS = Math.clamp(releasedAtS, allocation.getStartS(), allocation.getEndS());
-        long undeliveredS = allocation.getEndS() - deliveryEndS;
-        long countedUntilS = allocation.getStartS();
-        for (Disruption disruption : disruptions.stream()
-                .sorted(Comparator.comparingLong(Disruption::getStartS))
-                .toList()) {
-            long startS = Math.clamp(disruption.getStartS(), countedUntilS, deliveryEndS);
-            countedUntilS = Math.clamp(disruption.getEndS(), startS, deliveryEndS);
-            undeliveredS += countedUntilS - startS;
-        }
-        return undeliveredS;
+    /** Returns the time of {@code allocation} that precedes {@code releasedAtS} and is not disrupted. */
+    static List<Block> listDeliveredBlocks(Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
+        RangeSet<Long> delivered = TreeRangeSet.create(List.of(Range.closedOpen(
+                allocation.getStartS(), Math.clamp(releasedAtS, allocation.getStartS(), allocation.getEndS()))));
+        disruptions.stream()
+                .filter(disruption -> disruption.getStartS() < disruption.getEndS())
+                .forEach(
+                        disruption -> delivered.remove(Range.closedOpen(disruption.getStartS(), disruption.getEndS())));
+        return delivered.asRanges().stream()
+                .map(range ->
+                        PricedParts.createBlock(range.lowerEndpoint(), range.upperEndpoint(), allocation.getMbps()))
+                .toList();
     }
 }

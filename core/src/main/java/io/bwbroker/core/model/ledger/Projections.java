@@ -69,10 +69,10 @@ public final class Projections {
 
     /** Returns the attempt record as the commit left it. */
     public static AttemptRecord decodeAttemptRecord(ByteString holdRecord, ByteString commitRecord) {
-        Hold hold = RecordCodec.decodeHoldRecord(holdRecord).toHold();
+        LoggedHold hold = RecordCodec.decodeHoldRecord(holdRecord);
         CommitRecord commit = RecordCodec.decodeCommitRecord(commitRecord).toCommitRecord();
         return AttemptRecord.newBuilder()
-                .setHold(removeOverlaps(hold))
+                .setHold(removeOverlaps((commit.getPartsDropped() ? hold.dropParts() : hold).toHold()))
                 .addAllDownstreamOffers(commit.getDownstreamOffersList())
                 .addAllCommitReceipts(commit.getReceiptsList())
                 .build();

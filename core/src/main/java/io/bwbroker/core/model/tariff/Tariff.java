@@ -2,6 +2,8 @@ package io.bwbroker.core.model.tariff;
 
 import com.google.common.math.LongMath;
 import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.proto.PricedPart;
+import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.Pricing;
 import io.bwbroker.proto.Rate;
 import java.math.BigInteger;
@@ -13,7 +15,6 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,6 @@ import java.util.stream.IntStream;
 
 /** Computes a domain's usage price from its base rate and its per-neighbour and time-of-day rates. */
 public final class Tariff {
-    private static final int SECONDS_PER_DAY = 86_400;
-    /** Mbps-seconds in one Gbps-hour. */
-    private static final long PRICE_DIVISOR = 3_600_000;
-
     /** Covers the whole day if {@code fromS} equals {@code toS}. */
     private record DailyRate(String neighbour, int fromS, int toS, long microsPerGbpsHour) {
         boolean coversSecond(int secondOfDay) {
@@ -32,55 +29,19 @@ public final class Tariff {
         }
     }
 
-    /** One payer's rates over a local day. Period {@code i} starts at {@code startsS[i]}; the last start is midnight. */
-    private static final class DailyProfile {
-        private final int[] startsS;
-        private final long[] periodRates;
-        /** The sum of rate times seconds before each start. */
-        private final BigInteger[] prefixSums;
-
-        DailyProfile(long baseRate, List<DailyRate> rates) {
-            startsS = IntStream.concat(
-                            IntStream.of(0, SECONDS_PER_DAY),
-                            rates.stream().flatMapToInt(rate -> IntStream.of(rate.fromS, rate.toS)))
-                    .distinct()
-                    .sorted()
-                    .toArray();
-            periodRates = new long[startsS.length - 1];
-            prefixSums = new BigInteger[startsS.length];
-            prefixSums[0] = BigInteger.ZERO;
-            for (int i = 0; i < periodRates.length; i++) {
-                int startS = startsS[i];
-                periodRates[i] = rates.stream()
-                        .filter(rate -> rate.coversSecond(startS))
-                        .map(DailyRate::microsPerGbpsHour)
-                        .findFirst()
-                        .orElse(baseRate);
-                prefixSums[i + 1] = prefixSums[i].add(multiply(periodRates[i], startsS[i + 1] - startS));
-            }
-        }
-
-        /** Sums rate times seconds from the local epoch until {@code localTimeS}. */
-        BigInteger sumUntil(long localTimeS) {
-            int secondOfDay = Math.floorMod(localTimeS, SECONDS_PER_DAY);
-            int position = Arrays.binarySearch(startsS, secondOfDay);
-            int index = position >= 0 ? position : -position - 2;
-            return prefixSums[periodRates.length]
-                    .multiply(BigInteger.valueOf(Math.floorDiv(localTimeS, SECONDS_PER_DAY)))
-                    .add(prefixSums[index])
-                    .add(multiply(periodRates[index], secondOfDay - startsS[index]));
-        }
-    }
+    private record ProfileKey(String upstreamDomain, int offsetS) {}
 
     private final long baseRate;
     private final List<DailyRate> rates;
+    private final boolean timeOfDayRates;
     private final ZoneRules zone;
-    /** By upstream neighbour, built on first use. */
-    private final Map<String, DailyProfile> profiles = new HashMap<>();
+    /** Parts without blocks, built on first use. */
+    private final Map<ProfileKey, PricedPart> profiles = new HashMap<>();
 
     private Tariff(long baseRate, List<DailyRate> rates, ZoneRules zone) {
         this.baseRate = baseRate;
         this.rates = rates;
+        this.timeOfDayRates = rates.stream().anyMatch(rate -> rate.fromS != rate.toS);
         this.zone = zone;
     }
 
@@ -114,49 +75,64 @@ public final class Tariff {
 
     /** Returns the price without the setup fee, rounded up once. {@code upstreamDomain} is empty at the origin. */
     public BigInteger computeUsageMicros(String upstreamDomain, long mbps, long startS, long endS) {
-        BigInteger rateSeconds =
-                rates.isEmpty() ? multiply(baseRate, endS - startS) : sumRateSeconds(upstreamDomain, startS, endS);
-        return rateSeconds
-                .multiply(BigInteger.valueOf(mbps))
-                .add(BigInteger.valueOf(PRICE_DIVISOR - 1))
-                .divide(BigInteger.valueOf(PRICE_DIVISOR));
+        return PricedParts.computeUsageMicros(listParts(upstreamDomain, PricedParts.createBlock(startS, endS, mbps)));
+    }
+
+    public boolean hasTimeOfDayRates() {
+        return timeOfDayRates;
     }
 
     /** As {@link #computeUsageMicros}, but at most {@code Long.MAX_VALUE}. A flat rate usually needs no {@code BigInteger}. */
     public long computeSaturatedUsageMicros(String upstreamDomain, long mbps, long startS, long endS) {
         long product = LongMath.saturatedMultiply(LongMath.saturatedMultiply(baseRate, endS - startS), mbps);
         if (rates.isEmpty() && product < Long.MAX_VALUE) {
-            return Math.ceilDiv(product, PRICE_DIVISOR);
+            return Math.ceilDiv(product, PricedParts.PRICE_DIVISOR);
         }
         BigInteger usageMicros = computeUsageMicros(upstreamDomain, mbps, startS, endS);
         return usageMicros.bitLength() < Long.SIZE ? usageMicros.longValue() : Long.MAX_VALUE;
     }
 
-    /** Takes one step for each change of the zone's offset, whatever the number of days and rates. */
-    private BigInteger sumRateSeconds(String upstreamDomain, long startS, long endS) {
-        DailyProfile profile = profiles.computeIfAbsent(upstreamDomain, this::createProfile);
-        BigInteger sum = BigInteger.ZERO;
-        for (long timeS = startS; timeS < endS; ) {
+    /** Returns {@code block} with its rates: one part for each change of the zone's offset, whatever the number of days. */
+    public List<PricedPart> listParts(String upstreamDomain, Block block) {
+        List<PricedPart> parts = new ArrayList<>();
+        for (long timeS = block.getStartS(); timeS < block.getEndS(); ) {
             Instant time = Instant.ofEpochSecond(timeS);
-            int offsetS = zone.getOffset(time).getTotalSeconds();
+            ProfileKey key = new ProfileKey(upstreamDomain, zone.getOffset(time).getTotalSeconds());
             ZoneOffsetTransition transition = zone.nextTransition(time);
-            long untilS = transition == null ? endS : Math.min(endS, transition.toEpochSecond());
-            sum = sum.add(profile.sumUntil(untilS + offsetS)).subtract(profile.sumUntil(timeS + offsetS));
+            long untilS = Math.min(block.getEndS(), transition == null ? Long.MAX_VALUE : transition.toEpochSecond());
+            parts.add(profiles.computeIfAbsent(key, this::createProfile).toBuilder()
+                    .addBlocks(block.toBuilder().setStartS(timeS).setEndS(untilS))
+                    .build());
             timeS = untilS;
         }
-        return sum;
+        return parts;
     }
 
-    private DailyProfile createProfile(String upstreamDomain) {
-        return new DailyProfile(
-                baseRate,
-                rates.stream()
-                        .filter(rate -> rate.neighbour.isEmpty() || rate.neighbour.equals(upstreamDomain))
-                        .toList());
-    }
-
-    private static BigInteger multiply(long left, long right) {
-        return BigInteger.valueOf(left).multiply(BigInteger.valueOf(right));
+    private PricedPart createProfile(ProfileKey key) {
+        List<DailyRate> payerRates = rates.stream()
+                .filter(rate -> rate.neighbour.isEmpty() || rate.neighbour.equals(key.upstreamDomain))
+                .toList();
+        int[] startsS = IntStream.concat(
+                        IntStream.of(0),
+                        payerRates.stream()
+                                .flatMapToInt(rate -> IntStream.of(rate.fromS, rate.toS))
+                                .map(localS -> Math.floorMod(localS - key.offsetS, PricedParts.SECONDS_PER_DAY)))
+                .sorted()
+                .toArray();
+        PricedPart.Builder profile = PricedPart.newBuilder();
+        for (int startS : startsS) {
+            long periodRate = payerRates.stream()
+                    .filter(rate -> rate.coversSecond(Math.floorMod(startS + key.offsetS, PricedParts.SECONDS_PER_DAY)))
+                    .map(DailyRate::microsPerGbpsHour)
+                    .findFirst()
+                    .orElse(baseRate);
+            if (profile.getRatesCount() == 0) {
+                profile.addRates(periodRate);
+            } else if (periodRate != profile.getRates(profile.getRatesCount() - 1)) {
+                profile.addRateChangesS(startS).addRates(periodRate);
+            }
+        }
+        return profile.build();
     }
 
     private static int parseTimeOfDay(String field, String text) {
