@@ -1,0 +1,15 @@
+# money-7: kept time cost more after a change of terms
+
+**Found by** model testers of feeds and of recorded histories.
+
+**Symptom.** A shortened feed paid a part of a new peak rate, or the raised setup fee. With `replaces` it paid the new rate in full.
+
+**Cause.** The discount was the ratio of two prices of the whole old reservation, and only reroutes and revisions asked for it. The new fee was always the present one.
+
+**Options.** Taking the lower rate for each second would make a feed cheaper than under either tariff when a peak moves.
+
+**Fix.** Each of [the parts of money-4](money-4-priced-parts.md) that any replacement keeps costs the lower of its old and its present price. The replacement pays the lower fee, and the old fee is credited in full.
+
+**Cost and limits.** A lowered fee now also lowers the cost of a change.
+
+**Test.** `PriceTest.keptTimeCostsItsOldPriceAfterAPeakIsAdded` and `MoneyModelTest`.
