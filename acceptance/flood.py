@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 
 from acceptance.cluster import Node
 
-HEADERS, RST_STREAM, SETTINGS, PING = 1, 3, 4, 6
-END_STREAM, END_HEADERS = 1, 4
+DATA, HEADERS, RST_STREAM, SETTINGS, PING = 0, 1, 3, 4, 6
+ACK, END_STREAM, END_HEADERS = 1, 1, 4
 SOCKET_TIMEOUT_S = 1
 MESSAGES_PER_WRITE = 1_000
 
@@ -50,6 +50,26 @@ def encode_headers(method: str, path: str, token: str) -> tuple[bytes, bytes]:
     return block, bytes(0x80 | 62 + index for index in reversed(range(len(fields))))
 
 
+def encode_put(stream_id: int, path: str, token: str, body: bytes) -> bytes:
+    block, _ = encode_headers("PUT", path, token)
+    return encode_frame(HEADERS, END_HEADERS, stream_id, block) + encode_frame(DATA, END_STREAM, stream_id, body)
+
+
+def encode_cancellation(stream_id: int) -> bytes:
+    return encode_frame(RST_STREAM, 0, stream_id, struct.pack("!I", 8))
+
+
+def exchange_ping(connection: ssl.SSLSocket) -> None:
+    """Returns once the node has read every earlier frame. Discards the frames that arrive meanwhile."""
+    payload = uuid.uuid4().bytes[:8]
+    connection.sendall(encode_frame(PING, 0, 0, payload))
+    received = b""
+    while encode_frame(PING, ACK, 0, payload) not in received:
+        if not (data := connection.recv(1 << 16)):
+            raise ConnectionError("the node closed the connection before it acknowledged the PING frame")
+        received += data
+
+
 def generate_streams(
     method: str, path: str, token: str = "", end_stream: bool = True, reset: bool = False
 ) -> Iterator[bytes]:
@@ -58,7 +78,7 @@ def generate_streams(
     for stream_id in count(1, 2):
         block = first_block if stream_id == 1 else repeated_block
         frames = encode_frame(HEADERS, END_HEADERS | end_stream * END_STREAM, stream_id, block)
-        yield frames + encode_frame(RST_STREAM, 0, stream_id, struct.pack("!I", 8)) if reset else frames
+        yield frames + encode_cancellation(stream_id) if reset else frames
 
 
 def generate_random_token_streams() -> Iterator[bytes]:

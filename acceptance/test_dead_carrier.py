@@ -1,6 +1,7 @@
 """Changes, listings and write-offs while a carrier stays down, and a termination that races with a replacement."""
 
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
@@ -122,17 +123,17 @@ class WriteOffDuringTransactionTest(DeadCarrierTestCase):
             if self.kill_during_commit(request_id, lambda **options: send_call(request_id, **options)):
                 return request_id
             start_processes(self.cluster.list_nodes("dead"))
+            # Otherwise this try could still be decided, and then be stuck beside the next one.
+            wait_until("the try has ended", lambda: send_call(request_id).status in (201, 409))
         self.fail("no try was decided before the carrier stopped")
 
     def test_stuck_replacement_is_uncertain_and_then_leaves_the_old_reservation(self):
         old_ids = [self.assert_confirmed(path=LIVE_PATH)["request_id"] for _ in range(10)]
-        body = {"path": DEAD_PATH}
-
-        def send_replacement(request_id, **options):
-            body["replaces"] = old_ids.pop()
-            self.origin.call_once("PUT", request_id, body, **options)
-
-        request_id = self.repeat_until_stuck(send_replacement)
+        bodies = defaultdict(lambda: {"path": DEAD_PATH, "replaces": old_ids.pop()})
+        request_id = self.repeat_until_stuck(
+            lambda request_id, **options: self.origin.call_once("PUT", request_id, bodies[request_id], **options)
+        )
+        body = bodies[request_id]
         self.change_leader()
         self.assertEqual({key for key, item in self.list_reservations().items() if item.get("uncertain")}, {request_id})
         for domain_id in "az":

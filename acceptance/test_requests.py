@@ -1,11 +1,14 @@
 """The syntax of requests, request IDs, tokens and HTTP."""
 
 import json
+import socket
+import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 
+from acceptance import flood
 from acceptance.case import ClusterTestCase, create_request_id
 from acceptance.cluster import pause_nodes
 from acceptance.times import DAY_S, format_time, parse_time, wait_until
@@ -219,19 +222,25 @@ class RequestTest(ClusterTestCase):
             self.assertEqual(reservation, self.assert_call(200, "GET", f"h2-{index}-1"))
 
     def test_cancelled_http2_streams_cancel_neither_setups_nor_the_connection(self):
-        leader_url = self.cluster.find_leader("a").url
-        with pause_nodes(self.cluster.list_nodes("c")):
-            # curl cancels each stream after --max-time, and starts the queued ones on the same connection.
-            output = self.run_curl(
-                *("--parallel", "--parallel-max", "100", "--max-time", "2", "--request", "PUT"),
-                *("--data", json.dumps(self.create_body(mbps=1)), "--output", "/dev/null"),
-                *("--write-out", "%{num_connects} %{http_code} %{url}\n"),
-                f"{leader_url}/v1/reservations/cancelled-[1-250]",
-            )
-        transfers = [line.split() for line in output.splitlines()]
-        self.assertEqual(sum(int(connect_count) for connect_count, _, _ in transfers), 1, output)
-        # The origin may shed later requests with 429, because the earlier ones make no progress.
-        cancelled_ids = [url.rpartition("/")[2] for _, status, url in transfers if status == "000"]
-        self.assertGreaterEqual(len(cancelled_ids), 100, output)
-        for request_id in cancelled_ids:
-            wait_until("the setup ends", lambda: self.assert_call(200, "GET", request_id)["outcome"] != "pending")
+        context = ssl.create_default_context(cafile=self.origin.ca_file)
+        context.set_alpn_protocols(["h2"])
+        address = flood.get_api_address(self.cluster.find_leader("a"))
+        body = json.dumps(self.create_body(mbps=1)).encode()
+        with context.wrap_socket(socket.create_connection(address, 30), server_hostname=address[0]) as connection:
+            connection.sendall(flood.PREFACE)
+            # The origin may shed the end of a large burst, and a cancelled stream would not show that 429.
+            for first_stream_id in range(1, 500, 50):
+                stream_ids = range(first_stream_id, first_stream_id + 50, 2)
+                with pause_nodes(self.cluster.list_nodes("c")):
+                    for stream_id in stream_ids:
+                        path = f"/v1/reservations/cancelled-{stream_id}"
+                        connection.sendall(flood.encode_put(stream_id, path, self.token, body))
+                    flood.exchange_ping(connection)
+                    connection.sendall(b"".join(map(flood.encode_cancellation, stream_ids)))
+                    flood.exchange_ping(connection)
+                for stream_id in stream_ids:
+                    wait_until(
+                        f"the setup of stream {stream_id} is confirmed",
+                        lambda: self.origin.call_until_final("GET", f"cancelled-{stream_id}").body.get("outcome")
+                        == "confirmed",
+                    )

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The scenarios run concurrently only if JUnit's parallel execution is enabled, as in {@code .ci/run}. */
+@Tag("chaos")
 @Execution(ExecutionMode.CONCURRENT)
 class ChaosIT {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
