@@ -23,6 +23,7 @@ import io.bwbroker.proto.Signal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -250,7 +251,9 @@ public final class NoticeSender {
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
         } else if (recording.getAsBoolean()) {
-            origin.recordDisruption(local, disruption, replacementId -> {
+            Runnable onDeferred = () ->
+                    relayAnswer(local, disruption.toBuilder().setDeferred(true).build(), "");
+            origin.recordDisruption(local, disruption, onDeferred, replacementId -> {
                 verifier.onNoticeRecorded(local, disruption);
                 relayAnswer(local, disruption, replacementId);
             });
@@ -270,6 +273,10 @@ public final class NoticeSender {
                             .build());
             return;
         }
+        if (disruption.getDeferred()) {
+            deferNotices(local, disruption);
+            return;
+        }
         resumeWithdrawals(local, disruption);
         NoticeKey key = new NoticeKey(local, disruption);
         Notice notice = notices.get(key);
@@ -280,6 +287,16 @@ public final class NoticeSender {
         } else if (notice != null && disruption.getUnconfirmed()) {
             notice.onRequestPending();
         }
+    }
+
+    /** The answer also covers the withdrawals that send {@code disruption} as their successor. */
+    private void deferNotices(LocalAttempt local, Disruption disruption) {
+        Stream.concat(
+                        Stream.of(disruption.getSerial()),
+                        streamOtherVersions(disruption).map(Outage::getSerial))
+                .map(serial -> notices.get(new NoticeKey(local.key(), state.getDomainId(), serial)))
+                .filter(Objects::nonNull)
+                .forEach(Notice::markDeferred);
     }
 
     /** Returns the outage that a {@code PUT} has declared in place of {@code disruption}, if that affects {@code local}. */

@@ -48,9 +48,10 @@ public final class DisruptionRecorder {
 
     /**
      * {@code onRecorded} runs once nothing remains to be done about the notice. If it does not, the notice must be repeated. It receives
-     * {@code Signal.replaced_by}.
+     * {@code Signal.replaced_by}. {@code onDeferred} runs if the notice waits for a request, which may depend on another path.
      */
-    public void recordDisruption(LocalAttempt local, Disruption disruption, Consumer<String> onRecorded) {
+    public void recordDisruption(
+            LocalAttempt local, Disruption disruption, Runnable onDeferred, Consumer<String> onRecorded) {
         ByteString key = StoreKeys.createReservationKey(
                 local.attempt().getCustomer(), local.attempt().getRequestId());
         Consumer<String> answer =
@@ -72,11 +73,16 @@ public final class DisruptionRecorder {
                                 reservation,
                                 Disruptions.boundStart(disruption, clockGuard.getPastEndS()),
                                 answer);
+                if (isPending(local) || state.findUndecidedReplacement(reservation) != null) {
+                    onDeferred.run();
+                }
             } else if (reservation.getPhase() != Reservation.Phase.UNDECIDED
                     && reservation.getPhase() != Reservation.Phase.COMMITTING
                     && !shortensOutageOfReroute(key, reservation, disruption)
                     && recordOutage(reservation, disruption)) {
                 answer.accept("");
+            } else {
+                onDeferred.run();
             }
         });
     }

@@ -32,11 +32,12 @@ public final class Outbox {
         private Entry next = this;
         private long firstSendMs;
         private long lastSendMs;
-        /** Set from the first timeout on. */
+        /** Set from a timeout until the next answer. */
         private @Nullable OverduePath path;
         /** The sweep whose pass has added this entry. */
         private @Nullable Sweep<?> tracker;
 
+        private boolean timedOut;
         private boolean stalled;
 
         /** Sends or repeats the signal. It may end the entry. */
@@ -89,6 +90,15 @@ public final class Outbox {
                     outbox.addToPath(this);
                 }
                 onStalled();
+            }
+        }
+
+        /** Reports an answer that asks for a repetition. The entry is then no evidence that its path is silent. */
+        public final void markDeferred() {
+            if (outbox != null && path != null) {
+                OverduePath overduePath = path;
+                removeFromPath(this);
+                outbox.resumeSweeps(overduePath, this, /* answered= */ false);
             }
         }
 
@@ -243,16 +253,32 @@ public final class Outbox {
             path.silenceStartMs = scheduler.getMonotonicMs();
         }
         entry.path = path;
-        if (entry.tracker != null) {
+        if (entry.tracker != null && !entry.timedOut) {
             entry.tracker.countEntries(0, -1);
         }
+        entry.timedOut = true;
         return path;
+    }
+
+    private static void removeFromPath(Entry entry) {
+        if (entry.path != null) {
+            entry.path.entryCount--;
+            entry.path.probes.remove(entry);
+            entry.path = null;
+        }
     }
 
     private void removeEntry(Entry entry, boolean answered) {
         OverduePath path = findPath(entry);
         detachEntry(entry);
-        if (path != null && (answered || path.entryCount == 0)) {
+        if (path != null) {
+            resumeSweeps(path, entry, answered);
+        }
+    }
+
+    /** Called after {@code entry} has left {@code path}. */
+    private void resumeSweeps(OverduePath path, Entry entry, boolean answered) {
+        if (answered || path.entryCount == 0) {
             path.silenceStartMs = scheduler.getMonotonicMs();
             path.interruptedSweeps.forEach(sweep -> scheduler.enqueue(sweep::start));
             path.interruptedSweeps.clear();
@@ -265,12 +291,9 @@ public final class Outbox {
     private void detachEntry(Entry entry) {
         entry.outbox = null;
         unlinkEntry(entry);
-        if (entry.path != null) {
-            entry.path.entryCount--;
-            entry.path.probes.remove(entry);
-        }
+        removeFromPath(entry);
         if (entry.tracker != null) {
-            entry.tracker.countEntries(-1, entry.path == null ? -1 : 0);
+            entry.tracker.countEntries(-1, entry.timedOut ? 0 : -1);
         }
     }
 
