@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         name = "resume",
         description =
                 "Admits new reservations again after a restore or a rollback, once the domain has recovered from every"
-                        + " neighbour, or after a restart during which no neighbour is reachable.")
+                        + " neighbour, or after a restart during which a neighbour is unreachable.")
 final class ResumeCommand implements Callable<Integer> {
     private static final long POLL_INTERVAL_MS = 200;
 
@@ -54,7 +54,8 @@ final class ResumeCommand implements Callable<Integer> {
                         + ". Repeat the command, or add --force to risk selling that capacity twice");
             }
             JsonNode after = operator.call("POST", "/v1/domain/resume", Map.of("force", force));
-            listProblems(after).forEach(problem -> System.out.println("Not recovered: " + problem + "."));
+            listProblems(awaitsNeighbour(before) ? before : after)
+                    .forEach(problem -> System.out.println("Not recovered: " + problem + "."));
             if (before.path("configuration_lost").asBoolean()) {
                 System.out.println(
                         "Changes of the configuration were lost. Repeat any revocation, outage or other change that you have not repeated yet.");
@@ -63,7 +64,7 @@ final class ResumeCommand implements Callable<Integer> {
                     .forEach(link ->
                             System.out.println("Not sold during the time of a conflict: " + link.asText() + "."));
             if (awaitsNeighbour(before)) {
-                System.out.println("No neighbour has confirmed that the domain's data is current.");
+                System.out.println("Not every neighbour has confirmed that the domain's data is current.");
             } else if (!before.path("state").asText().equals("serving")) {
                 System.out.println("Commits and releases recovered from neighbours: "
                         + after.path("recovered_count").asLong()

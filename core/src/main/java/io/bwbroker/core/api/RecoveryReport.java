@@ -26,7 +26,7 @@ public record RecoveryReport(
         List<String> blockedLinks) {
     public enum State {
         SERVING,
-        /** All nodes have restarted, and no neighbour has vouched for the state. */
+        /** All nodes have restarted, and a neighbour has not vouched for the state. */
         AWAITING_NEIGHBOUR,
         RECOVERING,
         AWAITING_RESUME

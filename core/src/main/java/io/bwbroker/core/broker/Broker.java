@@ -142,8 +142,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void onLeadershipGained(int term) {
         LeaderLog log = new LeaderLog(term, state, store, environment::getDomainTimeMs);
-        // A domain's first leader has nothing to lose.
-        boolean verified = !state.isBootstrapped() || state.getHeader().getVerifiedTerm() >= firstLiveTerm;
+        // A domain's first leader has nothing to lose. A leader of afa51d9 logs neither an epoch nor its term.
+        boolean verified = !state.isBootstrapped()
+                || state.getHeader().getVerifiedTerm() >= firstLiveTerm
+                || (state.getHeader().getEpoch() == 0 && firstLiveTerm < term);
         onLeaderObserved(term);
         sessions = new SessionTable();
         startHandlers(log, verified);
@@ -425,6 +427,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     @Override
     public void changeConfig(String actor, ConfigChange change, Consumer<Reply<DomainConfig>> callback) {
         handleCall(callback, (leader, call) -> {
+            leader.guard.checkConfigChange(change);
             leader.operators.changeConfig(actor, change, call);
             if (change.hasPutDescriptor()) {
                 leader.terminations.writeOffOrphanedHolds();
@@ -467,8 +470,8 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void writeOff(String actor, String neighbourId, String reason, Consumer<Reply<WriteOffResult>> callback) {
-        handleGatedCall(callback, (leader, call) -> {
-            leader.guard.checkPhase(RecoveryPhase.ADMITTING);
+        handleCall(callback, (leader, call) -> {
+            leader.guard.checkNotSuspended();
             Identifiers.checkName("neighbour", neighbourId);
 
             leader.terminations.writeOff(actor, neighbourId, reason, call);

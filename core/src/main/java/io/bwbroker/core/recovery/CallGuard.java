@@ -2,9 +2,11 @@ package io.bwbroker.core.recovery;
 
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.calendar.LinkCalendar;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Reservation;
 
 /** Decides which calls may pass while the domain has or may have lost data. */
@@ -26,13 +28,15 @@ public final class CallGuard {
 
     /** Returns whether the open reservations may be resumed. The caller then does so. */
     boolean startOperations() {
-        operationsStarted |= !gate.isClosed() && recovery.getPhase() != RecoveryPhase.COLLECTING;
+        operationsStarted |= gate.isResolvingHolds() && recovery.getPhase() != RecoveryPhase.COLLECTING;
         return operationsStarted;
     }
 
-    /** Returns false for every {@code phase} until the open reservations are resumed. */
+    /** Returns false for every {@code phase} until the open reservations are resumed. A closed gate permits only {@code COLLECTED}. */
     public boolean hasReached(RecoveryPhase phase) {
-        return operationsStarted && !recovery.getPhase().precedes(phase);
+        return operationsStarted
+                && !recovery.getPhase().precedes(phase)
+                && !(gate.isClosed() && RecoveryPhase.COLLECTED.precedes(phase));
     }
 
     public StartupGate getGate() {
@@ -51,6 +55,46 @@ public final class CallGuard {
         if (!hasReached(minPhase)) {
             throw createSuspensionError();
         }
+    }
+
+    /** @throws InvalidInputException while the domain is suspended. A closed gate is no suspension. */
+    public void checkNotSuspended() {
+        if (recovery.isSuspended()) {
+            throw createSuspensionError();
+        }
+    }
+
+    /** @throws InvalidInputException if {@code change} removes capacity or a border that a record may need which this domain lacks */
+    public void checkConfigChange(ConfigChange change) {
+        boolean mayContradictRecord = switch (change.getChangeCase()) {
+            case REMOVE_LINK -> mayLackLoad(change.getRemoveLink());
+            case REMOVE_SITE -> mayLackLoad(change.getRemoveSite());
+            case REMOVE_DESCRIPTOR ->
+                recovery.getNeighbours().contains(change.getRemoveDescriptor()) && !hasReached(RecoveryPhase.RECOVERED);
+            case SET_CAPACITY -> {
+                LinkCalendar calendar = state.getLinks()
+                        .getCalendars()
+                        .get(change.getSetCapacity().getId());
+                yield calendar != null
+                        && change.getSetCapacity().getCapacityMbps() < calendar.getCapacityMbps()
+                        && !hasReached(RecoveryPhase.RECOVERED);
+            }
+            case PUT_MAINTENANCE_WINDOW -> !hasReached(RecoveryPhase.RECOVERED);
+            default -> false;
+        };
+        if (mayContradictRecord) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "",
+                    state.getDomainId()
+                            + " may lack reservations that this change would contradict; see GET /v1/domain/recovery");
+        }
+    }
+
+    private boolean mayLackLoad(String linkId) {
+        return !hasReached(RecoveryPhase.RECOVERED)
+                || recovery.getDepth() < NeighbourScan.FULL_DEPTH
+                || recovery.listBlockedLinks().contains(linkId);
     }
 
     /** @throws InvalidInputException if the request is not decided here: before {@code minPhase}, or while its outcome may return */
@@ -84,7 +128,8 @@ public final class CallGuard {
     public String describeSuspension() {
         return state.getDomainId()
                 + (gate.isClosed()
-                        ? " has restarted, and serves nothing until a neighbour vouches for its data or its operator runs `carrier resume`"
+                        ? " has restarted, and serves nothing until each neighbour in " + gate.listAwaitedNeighbours()
+                                + " vouches for its data or its operator runs `carrier resume`"
                         : recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
                                 ? " admits nothing until it has recovered lost data (suspended-after-restore)"
                                 : " has recovered lost data, and admits nothing until its operator runs `carrier resume` (suspended-after-restore)");

@@ -1,6 +1,7 @@
 package io.bwbroker.core.recovery;
 
 import com.google.common.collect.Sets;
+import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
@@ -9,6 +10,7 @@ import io.bwbroker.core.api.RecoveryReport.NeighbourState;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.proto.BlockedLink;
@@ -40,6 +42,8 @@ final class DomainRecovery {
     private final BorderRecords records;
     private final RecordAdopter adopter;
     private final DeferredRecords deferred;
+    private final NeighbourDirectory directory;
+    private final StartupGate gate;
     private final Runnable progressListener;
     private final Scheduler.PeriodicCheck progressCheck;
     private final Map<String, NeighbourScan> scansByNeighbour = new TreeMap<>();
@@ -53,7 +57,11 @@ final class DomainRecovery {
             BorderChannel channel,
             BorderRecords records,
             RecordAdopter adopter,
+            NeighbourDirectory directory,
+            StartupGate gate,
             Runnable progressListener) {
+        this.directory = directory;
+        this.gate = gate;
         this.state = state;
         this.log = reader.log();
         this.scheduler = reader.scheduler();
@@ -82,7 +90,7 @@ final class DomainRecovery {
 
     /** Returns whether the domain may accept tokens that it had revoked. */
     boolean hasLostConfig() {
-        return isSuspended() && getState().getLostConfigVersion() > 0;
+        return RecoveryStates.hasLostConfig(getState());
     }
 
     RecoveryPhase getPhase() {
@@ -96,6 +104,33 @@ final class DomainRecovery {
 
     boolean isDeferred(String customer, String requestId) {
         return deferred.containsRequest(customer, requestId);
+    }
+
+    boolean isDeferred(LocalAttempt local) {
+        return deferred.containsAttempt(local);
+    }
+
+    /** Returns whether this domain knows of a loss that it has not recovered, so that it cannot vouch for a neighbour. */
+    boolean lacksRecords() {
+        return isActive() && (!deferred.isEmpty() || !listAwaitedNeighbours().isEmpty());
+    }
+
+    /** Returns the pending neighbours, except those that the operator has resumed without and written off. */
+    private List<String> listAwaitedNeighbours() {
+        return listPendingNeighbours().stream()
+                .filter(id -> isSuspended() || !directory.isWrittenOff(id))
+                .toList();
+    }
+
+    /** Returns whether every neighbour must still be scanned before the domain serves, which would undo any rollback. */
+    boolean awaitsAllNeighbours() {
+        return listUnscannedNeighbours().equals(getNeighbours());
+    }
+
+    List<String> listBlockedLinks() {
+        return getState().getBlockedLinksList().stream()
+                .map(BlockedLink::getLink)
+                .toList();
     }
 
     /** Returns whether {@code neighbourId} may have records that this domain lacks. */
@@ -117,37 +152,31 @@ final class DomainRecovery {
 
     /** Two neighbours that recover from each other each add 1 to the other's depth, until no path could be longer. */
     int getDepth() {
-        int depth = NeighbourScan.FULL_DEPTH;
-        if (isSuspended()) {
-            for (String neighbourId : listPendingNeighbours()) {
-                depth = Math.min(
-                        depth, 1 + (deferred.isSettled() ? getScan(neighbourId).getDepth() : 0));
-            }
+        int depth = gate.getDepth();
+        for (String neighbourId : listAwaitedNeighbours()) {
+            depth = Math.min(
+                    depth, 1 + (deferred.isSettled() ? getScan(neighbourId).getDepth() : 0));
         }
         return depth;
     }
 
     Set<String> getNeighbours() {
-        return state.getConfig().getTopology().getNeighbours(state.getDomainId());
+        return directory.getNeighbours();
     }
 
     /** Logs the start of a recovery from every neighbour. It is for the next instance to run it. */
     void suspendAdmission(long lostConfigVersion) {
-        RecoveryState previous = getState();
-        appendState(previous.toBuilder()
-                .clearRecoveredNeighbours()
-                .clearScans()
-                .clearIncarnation()
-                .setSuspended(true)
-                .setAwaitsOperator(previous.getAwaitsOperator() || lostConfigVersion > 0)
-                .setLostConfigVersion(
-                        Math.max(lostConfigVersion, previous.getSuspended() ? previous.getLostConfigVersion() : 0)));
+        appendState(RecoveryStates.createSuspended(getState(), getState().getAwaitsOperator(), lostConfigVersion));
     }
 
     /** Marks the positions of all earlier epochs as covered by a recovery that has just begun. */
     void assignIncarnation() {
         if (isSuspended() && getState().getIncarnation() == 0) {
             appendState(getState().toBuilder().setIncarnation(state.getHeader().getEpoch()));
+            if (getNeighbours().isEmpty()) {
+                // The backup may precede the first import, which no neighbour can report.
+                recordLostConfig(state.getHeader().getConfigVersion() + 1);
+            }
         }
     }
 
@@ -195,6 +224,11 @@ final class DomainRecovery {
                 .forEach(id -> neighbours.put(id, isPending(id) ? getScan(id).getState() : NeighbourState.RECOVERED));
         conflicts.forEach(
                 conflict -> neighbours.replace(conflict.neighbour(), NeighbourState.APPLYING, NeighbourState.CONFLICT));
+        gate.listAwaitedNeighbours()
+                .forEach(id -> neighbours.replace(
+                        id,
+                        NeighbourState.RECOVERED,
+                        gate.hasEvidence(id) ? NeighbourState.AWAITING_NEIGHBOUR : NeighbourState.UNHEARD));
         return new RecoveryReport(
                 RecoveryReport.getState(state.getHeader(), getNeighbours()),
                 state.getHeader().getRecoveredCount(),
@@ -207,9 +241,7 @@ final class DomainRecovery {
                                 conflicts.stream())
                         .limit(DeferredRecords.MAX_REPORTED_COUNT)
                         .toList(),
-                getState().getBlockedLinksList().stream()
-                        .map(BlockedLink::getLink)
-                        .toList());
+                listBlockedLinks());
     }
 
     void onPage(String neighbourId, ScanPage page) {
@@ -325,7 +357,12 @@ final class DomainRecovery {
 
     private NeighbourScan createScan(ScanProgress progress) {
         return new NeighbourScan(
-                log, scheduler.getOutbox(), channel, record -> adoptRecord(progress.getNeighbour(), record), progress);
+                log,
+                scheduler.getOutbox(),
+                channel,
+                record -> adoptRecord(progress.getNeighbour(), record),
+                this::getDepth,
+                progress);
     }
 
     /** Returns the empty state unless a recovery is active. */

@@ -12,6 +12,7 @@ import io.bwbroker.proto.BorderStatus;
 import io.bwbroker.proto.ScanPage;
 import io.bwbroker.proto.ScanProgress;
 import io.bwbroker.proto.ScanRequest;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,10 @@ final class NeighbourScan {
 
         @Override
         protected void send() {
-            channel.sendMessage(neighbourId, BorderMessage.newBuilder().setScanRequest(message));
+            channel.sendMessage(
+                    neighbourId,
+                    BorderMessage.newBuilder()
+                            .setScanRequest(message.toBuilder().setDepth(ownDepth.getAsInt())));
         }
 
         @Override
@@ -49,6 +53,7 @@ final class NeighbourScan {
     private final Outbox outbox;
     private final BorderChannel channel;
     private final Predicate<BorderRecord> adopter;
+    private final IntSupplier ownDepth;
     private final String neighbourId;
     private final ScanProgress.Builder progress;
 
@@ -61,7 +66,9 @@ final class NeighbourScan {
             Outbox outbox,
             BorderChannel channel,
             Predicate<BorderRecord> adopter,
+            IntSupplier ownDepth,
             ScanProgress progress) {
+        this.ownDepth = ownDepth;
         this.log = log;
         this.outbox = outbox;
         this.channel = channel;

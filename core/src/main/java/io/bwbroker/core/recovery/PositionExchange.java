@@ -7,14 +7,17 @@ import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.signalling.DerivedKey;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.Epochs;
 import io.bwbroker.proto.LogCounters;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.NeighbourPosition;
 import io.bwbroker.proto.StateHeaderOrBuilder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves this domain's signed log position with every neighbour, and keeps theirs. A position that returns and is not part of
@@ -43,6 +46,8 @@ final class PositionExchange {
 
     private LogCounters announced;
     private boolean throttled;
+    private ConfigChangeEntry lastConfigChange = ConfigChangeEntry.getDefaultInstance();
+    private long examinedChangeCount;
 
     PositionExchange(
             DomainState state, LeaderLog log, Scheduler scheduler, BorderChannel channel, SessionTable sessions) {
@@ -87,9 +92,44 @@ final class PositionExchange {
                         .filter(start -> start.getEpoch() > position.getEpoch())
                         .findFirst()
                         .orElse(starts.getLast());
-        return position.getConfigVersion() > end.getConfigVersion()
-                ? Loss.CONFIGURATION
-                : position.getRecordCount() > end.getRecordCount() ? Loss.RECORDS : Loss.NONE;
+        if (position.getConfigVersion() > end.getConfigVersion() || lacksConfigChange(position)) {
+            return Loss.CONFIGURATION;
+        }
+        // An epoch that precedes a full list may have been evicted from it.
+        boolean lacksEpoch = position.getEpoch()
+                        > (starts.size() < MAX_EPOCH_COUNT
+                                ? 0
+                                : starts.getFirst().getEpoch())
+                && starts.stream().noneMatch(start -> start.getEpoch() == position.getEpoch());
+        return lacksEpoch || position.getRecordCount() > end.getRecordCount() ? Loss.RECORDS : Loss.NONE;
+    }
+
+    private boolean lacksConfigChange(LogCounters position) {
+        if (position.getConfigChangeSeq() == 0) {
+            return false;
+        }
+        ConfigChangeEntry entry = findConfigChange(position.getConfigChangeSeq());
+        return entry == null || entry.getTimeMs() != position.getConfigChangeTimeMs();
+    }
+
+    /** Returns the latest change that an operator has made, or the empty entry. */
+    private ConfigChangeEntry getLastConfigChange() {
+        long changeCount = state.getHeaderView().getConfigChangeCount();
+        for (long seq = changeCount; seq > examinedChangeCount; seq--) {
+            ConfigChangeEntry entry = findConfigChange(seq);
+            if (entry != null
+                    && !entry.getChange().hasRemoveOutage()
+                    && !entry.getActor().equals(RollbackGuard.RESTORE_ACTOR)) {
+                lastConfigChange = entry;
+                break;
+            }
+        }
+        examinedChangeCount = changeCount;
+        return lastConfigChange;
+    }
+
+    private @Nullable ConfigChangeEntry findConfigChange(long seq) {
+        return log.find(Table.CONFIG_CHANGE.createKey(seq), ConfigChangeEntry.parser());
     }
 
     /** Returns the last position of {@code neighbourId}, or the empty string. */
@@ -117,7 +157,10 @@ final class PositionExchange {
     /** Called after every entry. */
     void announceIfDue() {
         StateHeaderOrBuilder header = state.getHeaderView();
-        if (header.getConfigVersion() != announced.getConfigVersion()
+        if (RecoveryStates.hasLostConfig(header.getRecovery())) {
+            announced = LogCounters.getDefaultInstance();
+        } else if (announced.getEpoch() == 0
+                || header.getConfigVersion() != announced.getConfigVersion()
                 || (!throttled && header.getRecordCount() != announced.getRecordCount())) {
             announced = getPosition();
             sendPosition(sessions.listHeard());
@@ -131,9 +174,18 @@ final class PositionExchange {
         }
     }
 
+    /** Until the operator resumes, the neighbours keep the position that shows a lost configuration, for a further restore. */
     private void sendPosition(List<String> neighbourIds) {
-        BorderMessage.Builder message = BorderMessage.newBuilder()
-                .setSignedPosition(signPosition(getPosition().toByteString()));
+        if (RecoveryStates.hasLostConfig(state.getHeaderView().getRecovery())) {
+            return;
+        }
+        ConfigChangeEntry change = getLastConfigChange();
+        LogCounters position = getPosition().toBuilder()
+                .setConfigChangeSeq(change.getSeq())
+                .setConfigChangeTimeMs(change.getTimeMs())
+                .build();
+        BorderMessage.Builder message =
+                BorderMessage.newBuilder().setSignedPosition(signPosition(position.toByteString()));
         log.runWhenAllDurable(() -> neighbourIds.forEach(id -> channel.sendMessage(id, message)));
     }
 

@@ -110,7 +110,7 @@ final class RecoverySignalFilter implements SignalFilter {
         if (log.findAttemptRecord(local.key()) != null) {
             return false;
         }
-        if (calls.getGate().isClosed()) {
+        if (!calls.getGate().isResolvingHolds()) {
             return true;
         }
         if (needsTrace(local) || (local.isOrigin() && isEarlyInquiry(local.getDownstreamDomain()))) {
@@ -128,13 +128,14 @@ final class RecoverySignalFilter implements SignalFilter {
 
     /** An attempt of a later term shows that this leader is deposed, or that its domain has lost that term. */
     private boolean needsTrace(LocalAttempt local) {
-        return recovery.isPending(local.getDownstreamDomain())
+        return calls.getGate().isClosed()
+                || recovery.isPending(local.getDownstreamDomain())
                 || (local.isOrigin() && local.attempt().getTerm() > log.getTerm());
     }
 
     void onUncommittedAttempt(LocalAttempt local, ByteString originReceipt) {
         if (local.isOrigin()) {
-            CommitReceipt receipt = recovery.isPending(local.getDownstreamDomain())
+            CommitReceipt receipt = calls.getGate().isClosed() || recovery.isPending(local.getDownstreamDomain())
                     ? records.sealer().openHold(local.key(), originReceipt)
                     : null;
             if (receipt == null || !(groups.requestVotes(local, receipt) || mayFindSibling(local, receipt))) {
@@ -148,7 +149,9 @@ final class RecoverySignalFilter implements SignalFilter {
     /** Returns whether a neighbour may yet return a committed sibling of the held member with {@code receipt}. */
     private boolean mayFindSibling(LocalAttempt local, CommitReceipt receipt) {
         List<String> firstHops = receipt.getGroup().getFirstHopsList();
-        boolean found = false;
+        boolean found = calls.getGate().listAwaitedNeighbours().stream()
+                        .anyMatch(id -> !calls.getGate().hasEvidence(id) && firstHops.contains(id))
+                && adopter.reservations().isUndecided(local);
         for (String neighbourId : recovery.isSuspended() ? recovery.getNeighbours() : Set.<String>of()) {
             boolean awaited = recovery.awaitsFirstScan(neighbourId)
                     && (firstHops.isEmpty() || firstHops.contains(neighbourId) || sessions.isConnected(neighbourId));

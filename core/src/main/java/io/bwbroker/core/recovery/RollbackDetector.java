@@ -17,21 +17,17 @@ final class RollbackDetector {
     private final DomainState state;
     private final BorderChannel channel;
     private final BorderRecords records;
-    private final SessionTable sessions;
     private final PositionExchange positions;
     private final StartupGate gate;
     private final DomainRecovery recovery;
     private final RecordAdopter adopter;
     private final Runnable gateListener;
     private final Runnable rollbackListener;
-    /** Whether a neighbour that lacks nothing has sent evidence that shows no loss. */
-    private boolean vouched;
 
     RollbackDetector(
             DomainState state,
             BorderChannel channel,
             BorderRecords records,
-            SessionTable sessions,
             PositionExchange positions,
             StartupGate gate,
             DomainRecovery recovery,
@@ -41,7 +37,6 @@ final class RollbackDetector {
         this.state = state;
         this.channel = channel;
         this.records = records;
-        this.sessions = sessions;
         this.positions = positions;
         this.gate = gate;
         this.recovery = recovery;
@@ -52,7 +47,8 @@ final class RollbackDetector {
 
     void sendEvidence(String neighbourId) {
         Evidence.Builder evidence = Evidence.newBuilder()
-                .setIncomplete(recovery.getPhase() == RecoveryPhase.COLLECTING)
+                .setIncomplete(recovery.lacksRecords())
+                .setDepth(recovery.getDepth())
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = MAX_EVIDENCE_BYTES;
         for (AttemptRecord attemptRecord : state.getRecentAttemptRecords().listAttemptRecords(neighbourId)) {
@@ -75,27 +71,21 @@ final class RollbackDetector {
             }
         }
         positions.onEvidenceExamined(neighbourId);
-        vouched |= !evidence.getIncomplete();
+        gate.addEvidence(neighbourId, evidence);
         openGateIfVouched();
     }
 
-    /** The evidence of an open session is on its way. Neighbours that all recover wait for this domain, and leave nobody to ask. */
     void openGateIfVouched() {
-        if (gate.isClosed()
-                && sessions.listHeard().containsAll(vouched ? sessions.listConnected() : recovery.getNeighbours())) {
-            openGate();
+        if (gate.advanceState()) {
+            gateListener.run();
         }
-    }
-
-    void openGate() {
-        gate.setClosed(false);
-        gateListener.run();
     }
 
     /** Returns true if {@code position} proves a rollback, after which this instance is no longer used. */
     private boolean examinePosition(String neighbourId, LogCounters position) {
         PositionExchange.Loss loss = positions.findLoss(position);
-        long lostConfigVersion = loss == PositionExchange.Loss.CONFIGURATION ? position.getConfigVersion() : 0;
+        long lostConfigVersion =
+                loss == PositionExchange.Loss.CONFIGURATION ? Math.max(1, position.getConfigVersion()) : 0;
         // A position from before the last recovery is news only once, so a neighbour cannot suspend the domain
         // repeatedly.
         boolean newLoss = loss != PositionExchange.Loss.NONE
@@ -124,7 +114,10 @@ final class RollbackDetector {
 
     /** Returns true if {@code record} proves a rollback, after which this instance is no longer used. */
     boolean examineRecord(String neighbourId, @Nullable VerifiedRecord record) {
-        if (record == null || recovery.isPending(neighbourId) || !adopter.provesLoss(record, neighbourId)) {
+        if (record == null
+                || recovery.isPending(neighbourId)
+                || recovery.isDeferred(record.local())
+                || !adopter.provesLoss(record, neighbourId)) {
             return false;
         }
         // A neighbour could otherwise suspend the domain again and again with votes that an earlier loss has left it.

@@ -31,6 +31,9 @@ import java.util.function.Consumer;
  */
 public final class RollbackGuard implements SignalFilter {
 
+    /** The actor of the configuration changes that a restore makes. */
+    public static final String RESTORE_ACTOR = "(restore)";
+
     private final DomainState state;
     private final LeaderLog log;
     private final BrokerEnvironment environment;
@@ -81,12 +84,13 @@ public final class RollbackGuard implements SignalFilter {
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         RecordAdopter adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
-        gate = new StartupGate(log, scheduler, channel, sessions);
+        NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
+        gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
-        recovery = new DomainRecovery(state, reader, channel, records, adopter, this::onRecoveryProgress);
-        scanResponder =
-                new ScanResponder(state, reader, channel, records, () -> gate.isClosed() ? 0 : recovery.getDepth());
+        recovery = new DomainRecovery(
+                state, reader, channel, records, adopter, neighbours, gate, this::onRecoveryProgress);
+        scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         siblings = new SiblingSearch(reader, channel, records, groups);
         calls = new CallGuard(state, log, gate, recovery);
@@ -94,7 +98,6 @@ public final class RollbackGuard implements SignalFilter {
                 state,
                 channel,
                 records,
-                sessions,
                 positions,
                 gate,
                 recovery,
@@ -109,6 +112,7 @@ public final class RollbackGuard implements SignalFilter {
     public static LogRecord.Builder createRestoreRecord(boolean awaitsOperator) {
         return LogRecord.newBuilder()
                 .setRecoveryChange(RecoveryChange.newBuilder()
+                        .setIsRestore(true)
                         .setState(RecoveryState.newBuilder().setSuspended(true).setAwaitsOperator(awaitsOperator)));
     }
 
@@ -124,14 +128,16 @@ public final class RollbackGuard implements SignalFilter {
     public void start(boolean verified) {
         positions.startEpoch(environment.getDomainTimeMs());
         recovery.assignIncarnation();
-        gate.setClosed(!verified
-                && !recovery.getPhase().precedes(RecoveryPhase.RECOVERED)
-                && !recovery.getNeighbours().isEmpty());
+
+        gate.setClosed(!verified && !recovery.awaitsAllNeighbours());
+        gate.advanceState();
         resumeReservations();
     }
 
     public void onEntryDurable() {
         positions.announceIfDue();
+        // The entry may have written off or removed an awaited neighbour.
+        detector.openGateIfVouched();
     }
 
     public RecoveryReport createReport() {
@@ -145,8 +151,11 @@ public final class RollbackGuard implements SignalFilter {
             // The state may have been rolled back.
             log.append(LogRecord.newBuilder().setSeqFloorMs(environment.getDomainTimeMs()));
             environment.logEvent(
-                    "admission_resumed", "", "by " + actor + ", although no neighbour has vouched for the state");
-            detector.openGate();
+                    "admission_resumed",
+                    "",
+                    "by " + actor + ", although " + gate.listAwaitedNeighbours() + " have not vouched for the state");
+            gate.setClosed(false);
+            resumeReservations();
         }
     }
 
@@ -168,7 +177,12 @@ public final class RollbackGuard implements SignalFilter {
         switch (message.getKindCase()) {
             case EVIDENCE -> detector.onEvidence(neighbourId, message.getEvidence());
             case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
-            case SCAN_REQUEST -> scanResponder.onRequest(neighbourId, message.getScanRequest());
+            case SCAN_REQUEST -> {
+                if (message.getScanRequest().hasDepth()) {
+                    gate.updateDepth(neighbourId, message.getScanRequest().getDepth());
+                }
+                scanResponder.onRequest(neighbourId, message.getScanRequest());
+            }
             case SCAN_PAGE -> recovery.onPage(neighbourId, message.getScanPage());
             case SIGNED_POSITION -> positions.storePosition(neighbourId, message.getSignedPosition());
             case RECOVERED_ORIGINS ->
@@ -209,6 +223,7 @@ public final class RollbackGuard implements SignalFilter {
         return List.of(
                 state.getHeader().getRecoveredCount(),
                 recovery.getPhase(),
+                recovery.lacksRecords(),
                 recovery.listPendingNeighbours().isEmpty());
     }
 
@@ -218,7 +233,7 @@ public final class RollbackGuard implements SignalFilter {
             if (header.getIncarnation() != 0) {
                 gossip.addRecovery(state.getDomainId(), header.getIncarnation() + header.getRecoveredCount());
             }
-            coordinator.resumeOpenReservations(!recovery.isSuspended(), calls::mayBeRecovered);
+            coordinator.resumeOpenReservations(calls.hasReached(RecoveryPhase.ADMITTING), calls::mayBeRecovered);
         }
     }
 

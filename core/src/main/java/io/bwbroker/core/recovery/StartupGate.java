@@ -4,25 +4,51 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Outbox;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.proto.BorderMessage;
+import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.LogRecord;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Delays the calls of a domain whose nodes have all restarted, until a neighbour or the operator vouches for its state. It has no timeout. */
+/**
+ * Delays the calls of a domain whose nodes have all restarted, until every neighbour that is not written off has vouched for its state, or the
+ * operator has. Each neighbour knows only its own border. The gate has no timeout.
+ */
 public final class StartupGate {
     private final LeaderLog log;
     private final Scheduler scheduler;
     private final Map<Object, Runnable> delayedTasks = new LinkedHashMap<>();
     private final Outbox.Entry evidenceRequest;
-    private boolean closed;
+    private final SessionTable sessions;
+    private final NeighbourDirectory neighbours;
 
-    StartupGate(LeaderLog log, Scheduler scheduler, BorderChannel channel, SessionTable sessions) {
+    /** The neighbours whose latest evidence is complete and shows no loss. */
+    private final Set<String> vouchingIds = new HashSet<>();
+
+    /** The latest {@code BorderStatus.depth} of each neighbour whose evidence shows no loss. */
+    private final Map<String, Integer> depthsByNeighbour = new HashMap<>();
+
+    private boolean closed;
+    private boolean resolvingHolds;
+
+    StartupGate(
+            LeaderLog log,
+            Scheduler scheduler,
+            BorderChannel channel,
+            SessionTable sessions,
+            NeighbourDirectory neighbours) {
         this.log = log;
+        this.sessions = sessions;
+        this.neighbours = neighbours;
         this.scheduler = scheduler;
         this.evidenceRequest = new Outbox.Entry() {
             @Override
             protected void send() {
-                sessions.listConnected()
+                listAwaitedNeighbours().stream()
+                        .filter(sessions::isConnected)
                         .forEach(id -> channel.sendMessage(
                                 id, BorderMessage.newBuilder().setEvidenceRequest(true)));
             }
@@ -37,6 +63,66 @@ public final class StartupGate {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    /** Returns whether the attempts in progress may be finished. An unreachable neighbour must not keep the holds of another border. */
+    boolean isResolvingHolds() {
+        return !closed || resolvingHolds;
+    }
+
+    /** Returns the neighbours that keep the gate closed. */
+    List<String> listAwaitedNeighbours() {
+        return neighbours.getNeighbours().stream()
+                .filter(id -> closed && !vouchingIds.contains(id) && !neighbours.isWrittenOff(id))
+                .toList();
+    }
+
+    boolean hasEvidence(String neighbourId) {
+        return depthsByNeighbour.containsKey(neighbourId);
+    }
+
+    /** Returns this gate's bound for {@code BorderStatus.depth}. A recovering neighbour needs it to grow before it can vouch. */
+    int getDepth() {
+        return listAwaitedNeighbours().stream()
+                .mapToInt(id -> 1 + depthsByNeighbour.getOrDefault(id, -1))
+                .reduce(NeighbourScan.FULL_DEPTH, Math::min);
+    }
+
+    /** {@code evidence} shows no loss. */
+    void addEvidence(String neighbourId, Evidence evidence) {
+        depthsByNeighbour.put(neighbourId, NeighbourScan.FULL_DEPTH);
+        if (evidence.hasDepth()) {
+            updateDepth(neighbourId, evidence.getDepth());
+        }
+        if (evidence.getIncomplete()) {
+            vouchingIds.remove(neighbourId);
+        } else {
+            vouchingIds.add(neighbourId);
+        }
+    }
+
+    void updateDepth(String neighbourId, int depth) {
+        depthsByNeighbour.replace(neighbourId, Math.clamp(depth, 0, NeighbourScan.FULL_DEPTH));
+    }
+
+    /** Opens the gate as far as the evidence permits, and returns whether it has changed. */
+    boolean advanceState() {
+        if (!closed) {
+            return false;
+        }
+        List<String> awaitedIds = listAwaitedNeighbours();
+        if (awaitedIds.isEmpty()) {
+            setClosed(false);
+            return true;
+        }
+        if (resolvingHolds) {
+            return false;
+        }
+        // The evidence of an open session is in flight.
+        resolvingHolds =
+                depthsByNeighbour.keySet().containsAll(vouchingIds.isEmpty() ? awaitedIds : sessions.listConnected())
+                        || neighbours.hasIncompleteWriteOff();
+        return resolvingHolds;
     }
 
     /** Runs {@code task} when the closed gate opens, unless {@link #cancelTask} gets {@code key} first. */

@@ -60,14 +60,17 @@ record RecoveryApplier(StateHeader.Builder header, LinkTable links) {
         if (previous.getSuspended() && !change.getState().getSuspended()) {
             header.setSuspendedUntilMs(change.getTimeMs());
         }
-        if (change.hasState()) {
+        if (change.getIsRestore()) {
+            header.setRecovery(
+                    RecoveryStates.createSuspended(previous, change.getState().getAwaitsOperator(), 0));
+        } else if (change.hasState()) {
             header.setRecovery(change.getState());
         } else {
             header.clearRecovery();
         }
         header.setIncarnation(
                 Math.max(header.getIncarnation(), change.getState().getIncarnation()));
-        links.setBlockedLinks(change.getState().getBlockedLinksList());
+        links.setBlockedLinks(header.getRecovery().getBlockedLinksList());
         transaction.onRollback(() -> links.setBlockedLinks(previous.getBlockedLinksList()));
     }
 }

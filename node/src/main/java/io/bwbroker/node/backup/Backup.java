@@ -25,7 +25,6 @@ import java.util.function.Predicate;
 
 /** A backup file that has been verified and loaded into a scratch store, from which nodes are restored. */
 public final class Backup implements AutoCloseable {
-    private static final String RESTORE_ACTOR = "(restore)";
 
     private final BackupHeader header;
     private final ScratchStore scratch;
@@ -82,7 +81,7 @@ public final class Backup implements AutoCloseable {
                 ConfigEditor.applyChange(header.domain(), state.getConfig().getMessage(), change));
         ConfigChangeEntry.Builder entry = ConfigChangeEntry.newBuilder()
                 .setSeq(state.getHeader().getConfigChangeCount() + 1)
-                .setActor(RESTORE_ACTOR)
+                .setActor(RollbackGuard.RESTORE_ACTOR)
                 .setChange(DescriptorSerials.assignSerial(change, time.toEpochMilli()))
                 .setTimeMs(time.toEpochMilli());
         applyRecord(LogRecord.newBuilder().setConfigChange(entry));

@@ -23,7 +23,6 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
 
     /** Requires that everything finishes that does not cross the dead domain, and that its write-off ends the rest. */
     public void checkProgressAndWriteOff() {
-        listLiveDomains().forEach(this::resumeIfIsolated);
         checkProgress(true);
         checked.model().markWrittenOff(deadId);
         Federation federation = checked.federation();
@@ -44,16 +43,13 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         listLiveDomains().forEach(this::checkWrittenOff);
     }
 
-    /** After a restart, only its operator can vouch for a domain that has no other neighbour. */
-    private void resumeIfIsolated(DomainModel domain) {
+    /** After a restart, only its operator can vouch for a neighbour of {@code deadId}. */
+    private void resumeNeighbours() {
         Federation federation = checked.federation();
-        if (federation.getSpec().listLinks().stream()
-                .map(link -> List.of(link.getA(), link.getB()))
-                .allMatch(ends -> !ends.contains(domain.getId()) || ends.contains(deadId))) {
-            federation.getScheduler().runForMs(CheckedFederation.HOLD_RELEASE_TIMEOUT_MS);
+        for (String neighbourId : federation.getSpec().getNeighbours(deadId)) {
             checked.client()
                     .<RecoveryReport>callBroker(
-                            federation.getDomain(domain.getId()).getLeader(),
+                            federation.getDomain(neighbourId).getLeader(),
                             "resume",
                             (broker, callback) -> broker.resumeAdmission("operator", false, callback));
         }
@@ -67,6 +63,9 @@ public record DeadCarrierChecker(CheckedFederation checked, String deadId) {
         for (DomainModel domain : listLiveDomains()) {
             earlierHolds.put(domain, domain.listHolds());
             earlierIds.put(domain, List.copyOf(domain.getReservations().keySet()));
+        }
+        if (exemptsCrossing) {
+            resumeNeighbours();
         }
         checked.federation().getScheduler().runForMs(SETTLE_MS);
         for (DomainModel domain : listLiveDomains()) {

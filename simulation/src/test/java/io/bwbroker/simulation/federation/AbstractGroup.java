@@ -100,6 +100,15 @@ public final class AbstractGroup implements ReplicationGroup {
         term = snapshot.term();
     }
 
+    public List<byte[]> listEntriesAfter(Snapshot snapshot) {
+        return List.copyOf(log.subList(snapshot.entryCount(), log.size()));
+    }
+
+    /** After {@link #rollBack}, makes the disks those of the history that continued with {@code entries}. */
+    public void appendEntries(List<byte[]> entries) {
+        log.addAll(entries);
+    }
+
     /** As {@link #rollBack}, but as {@code carrier restore} does it: the state is suspended, and no term repeats. */
     public void restore(Snapshot snapshot, boolean awaitsOperator) {
         rollBack(new Snapshot(snapshot.entryCount(), term));

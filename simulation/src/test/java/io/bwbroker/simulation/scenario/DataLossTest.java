@@ -69,7 +69,7 @@ class DataLossTest {
         if (resumes) {
             scenario.await(scenario.checker.resume("d1", false)).getValue();
         } else {
-            scenario.start("d0");
+            scenario.start("d0", "d2");
         }
 
         assertThat(reserve("local", "d1", 1_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);

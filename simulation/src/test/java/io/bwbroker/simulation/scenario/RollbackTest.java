@@ -6,7 +6,6 @@ import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
-import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.ClientCall;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
@@ -106,21 +105,6 @@ class RollbackTest {
         assertThat(attempts).extracting(Attempt::getTerm).contains(later.getTerm(), later.getTerm() + 2);
         assertThat(attempts).extracting(Attempt::getSequence).doesNotContain(later.getSequence());
         scenario.finish();
-    }
-
-    @Test
-    void servesWhileNeighbourIsDown() {
-        RollbackScenario scenario = new RollbackScenario(3, 3);
-        scenario.reserve("r", 1_000);
-        scenario.stop("d2");
-        scenario.stop("d1");
-        scenario.start("d1");
-
-        ClientCall<Reservation> call =
-                scenario.checker.reserve("d1", "west", Scenario.createRequest("d1", "d0", 1_000));
-
-        assertThat(scenario.await(call).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
-        assertThat(scenario.getCounts("d1").hasRecovery()).isFalse();
     }
 
     /** The operator has resumed the domain on its old state. It recovers as soon as the neighbour returns. */

@@ -1,0 +1,256 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.RecoveryReport.NeighbourState;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.DomainDescriptor;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.check.ClientCall;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a domain of the chain d0, d1, d2 may trust its state after a restart or a restore. d1 owns l0, and d2 owns l1. */
+class RestartEvidenceTest {
+    private final RollbackScenario scenario = new RollbackScenario(3, 3);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"return", "write-off", "resume"})
+    void restartedDomainWaitsForEveryNeighbour(String ending) {
+        List.of("d2", "d1").forEach(scenario::stop);
+        scenario.start("d1");
+        assertUnavailable(reserve("d1", "west", "d0", 1_000));
+        assertThat(scenario.getRecovery("d1").neighbours())
+                .isEqualTo(Map.of("d0", NeighbourState.RECOVERED, "d2", NeighbourState.UNHEARD));
+
+        switch (ending) {
+            case "return" -> scenario.start("d2");
+            case "resume" ->
+                scenario.await(scenario.checker.resume("d1", false)).getValue();
+            default ->
+                scenario.await(scenario.checker.<WriteOffResult>callLeader(
+                                "d1",
+                                (node, callback) -> node.getBroker().writeOff("operator", "d2", "insolvent", callback)))
+                        .getValue();
+        }
+
+        assertThat(reserve("d1", "west", "d0", 1_000).getValue().getPhase()).isEqualTo(Phase.CONFIRMED);
+        assertThat(scenario.getCounts("d1").getIncarnation()).isZero();
+    }
+
+    @Test
+    void neighbourThatMissedLostWritesDoesNotVouchForOtherBorder() {
+        Snapshot snapshot = scenario.createSnapshot("d1");
+        scenario.stop("d0");
+        Reservation confirmed = reserve("d1", "east", "d2", 16_000).getValue();
+        scenario.stop("d2");
+        scenario.rollBack("d1", snapshot);
+        scenario.start("d0", "d1");
+
+        assertUnavailable(reserve("d1", "east", "d2", 16_000));
+        scenario.start("d2");
+        scenario.runForMs(5_000);
+        assertThat(reserve("d1", "east", "d2", 16_000).getValue()).isEqualTo(confirmed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingDomainResolvesHoldsAndStartsNoAttempt(boolean isGroup) {
+        scenario.stop("d2");
+        scenario.dropSignals("d0", "d1", Signal.Type.HELD);
+        ReservationRequest request = Scenario.createRequest("d1", "d0", 1_000);
+        if (isGroup) {
+            scenario.checker.reserveGroup("d1", "group", Map.of("west", request));
+        } else {
+            scenario.checker.reserve("d1", "west", request);
+        }
+        scenario.runForMs(200);
+        assertThat(getHoldCount("d0")).isOne();
+        scenario.stop("d1");
+        scenario.deliverAllSignals();
+        scenario.start("d1");
+        scenario.runForMs(10_000);
+
+        assertThat(getHoldCount("d0")).isZero();
+        assertThat(scenario.getCounts("d0").getDecisionCount()).isOne();
+        scenario.start("d2");
+        scenario.runForMs(2_000);
+        assertThat(scenario.getCounts("d0").getChargeCount()).isOne();
+    }
+
+    @Test
+    void recoveringNeighbourDoesNotVouch() {
+        Snapshot snapshot = scenario.createSnapshot("d0");
+        Snapshot backup = scenario.createSnapshot("d1");
+        Reservation confirmed = scenario.reserve("final", 8_000).getValue();
+        scenario.stop("d2");
+        scenario.rollBack("d0", snapshot);
+        scenario.restore("d1", backup);
+        scenario.start("d0", "d1");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d0").state()).isEqualTo(RecoveryReport.State.AWAITING_NEIGHBOUR);
+        scenario.startAndResume("d2", "d1");
+        assertThat(scenario.reserve("final", 8_000).getValue()).isEqualTo(confirmed);
+        scenario.finish();
+    }
+
+    @Test
+    void restartedDomainBetweenRestoredNeighboursEndsItsWait() {
+        List.of("d0", "d2").forEach(id -> scenario.restore(id, scenario.createSnapshot(id)));
+        scenario.stop("d1");
+        scenario.start("d1");
+        scenario.startAndResume("d0", "d2");
+
+        assertThat(scenario.getRecovery("d1").state()).isEqualTo(RecoveryReport.State.SERVING);
+    }
+
+    @Test
+    void neighbourReturnsRecordThatConflictsThere() {
+        Snapshot originBackup = scenario.createSnapshot("d0");
+        Snapshot transitBackup = scenario.createSnapshot("d1");
+        setCapacity("d1", "l0", 40_000);
+        setCapacity("d2", "l1", 40_000);
+        Reservation confirmed = scenario.reserve("final", 30_000).getValue();
+        scenario.restore("d0", originBackup);
+        scenario.restore("d1", transitBackup);
+        scenario.start("d1");
+        scenario.startAndResume("d0");
+
+        assertUnavailable(scenario.reserve("final", 30_000));
+        setCapacity("d1", "l0", 40_000);
+        scenario.startAndResume("d1");
+        assertThat(scenario.reserve("final", 30_000).getValue()).isEqualTo(confirmed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondRestoreKeepsLostConfiguration(boolean takesNewBackup) {
+        Snapshot backup = scenario.createSnapshot("d1");
+        setCapacity("d1", "l0", 40_000);
+        restoreAdmitting(backup);
+        assertThat(scenario.getRecovery("d1").configLost()).isTrue();
+
+        restoreAdmitting(takesNewBackup ? scenario.createSnapshot("d1") : backup);
+
+        assertThat(scenario.getRecovery("d1").configLost()).isTrue();
+        scenario.await(scenario.checker.resume("d1", false)).getValue();
+        restoreAdmitting(scenario.createSnapshot("d1"));
+        assertThat(scenario.getRecovery("d1").state()).isEqualTo(RecoveryReport.State.SERVING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detectsRollbackToBusierHistory(boolean changesConfig) {
+        Snapshot backup = scenario.createSnapshot("d1");
+        IntStream.range(0, 10).forEach(index -> setCapacity("d1", "l0", 30_000 + index));
+        List<byte[]> busierEntries = scenario.getGroup("d1").listEntriesAfter(backup);
+        scenario.restore("d1", backup);
+        scenario.startAndResume("d1");
+        if (changesConfig) {
+            setCapacity("d1", "l0", 10_000);
+        } else {
+            reserve("d1", "local", "d1", 1_000).getValue();
+        }
+        scenario.runForMs(2_000);
+
+        scenario.rollBack("d1", backup);
+        scenario.getGroup("d1").appendEntries(busierEntries);
+        scenario.start("d1");
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getRecovery("d1").incarnation()).isPositive();
+        assertThat(scenario.getRecovery("d1").configLost()).isEqualTo(changesConfig);
+    }
+
+    @Test
+    void backupWithoutNeighboursWaitsForOperator() {
+        DomainDescriptor descriptor = scenario.federation
+                .getDomain("d0")
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .getConfig()
+                .getDirectory()
+                .getDomains(1);
+        scenario.changeConfig("d0", ConfigChange.newBuilder().setRemoveDescriptor("d1"));
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.changeConfig("d0", ConfigChange.newBuilder().setPutDescriptor(descriptor));
+        Reservation confirmed = scenario.reserve("final", 8_000).getValue();
+        List.of("d1", "d0").forEach(scenario::stop);
+        scenario.getGroup("d0").restore(backup, /* awaitsOperator= */ false);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d0").configLost()).isTrue();
+        assertUnavailable(reserve("d0", "local", "d0", 1_000));
+        scenario.changeConfig("d0", ConfigChange.newBuilder().setPutDescriptor(descriptor));
+        scenario.startAndResume("d1", "d0");
+        assertThat(scenario.reserve("final", 8_000).getValue()).isEqualTo(confirmed);
+    }
+
+    @Test
+    void recoveringDomainRejectsRemovalOfCapacity() {
+        Snapshot backup = scenario.createSnapshot("d2");
+        scenario.reserve("final", 8_000);
+        scenario.stop("d1");
+        scenario.restore("d2", backup);
+        scenario.start("d2");
+
+        for (ConfigChange.Builder change : List.of(
+                ConfigChange.newBuilder().setRemoveLink("l1"),
+                ConfigChange.newBuilder().setRemoveSite(FederationSpec.getDestination("d2")),
+                ConfigChange.newBuilder().setRemoveDescriptor("d1"),
+                ConfigChange.newBuilder().setSetCapacity(FederationSpec.createCapacity("l1", 1_000)))) {
+            assertUnavailable(scenario.await(scenario.checker.<DomainConfig>callLeader(
+                    "d2", (node, callback) -> node.getBroker().changeConfig("operator", change.build(), callback))));
+        }
+        scenario.startAndResume("d1", "d2");
+        scenario.finish();
+    }
+
+    private ClientCall<Reservation> reserve(String originId, String requestId, String lastId, long mbps) {
+        return scenario.await(
+                scenario.checker.reserve(originId, requestId, Scenario.createRequest(originId, lastId, mbps)));
+    }
+
+    private int getHoldCount(String domainId) {
+        return scenario.federation
+                .getDomain(domainId)
+                .getLeader()
+                .getBroker()
+                .getLocalView()
+                .listHolds()
+                .size();
+    }
+
+    private void setCapacity(String domainId, String linkId, long mbps) {
+        scenario.changeConfig(
+                domainId, ConfigChange.newBuilder().setSetCapacity(FederationSpec.createCapacity(linkId, mbps)));
+        scenario.runForMs(100);
+    }
+
+    private void restoreAdmitting(Snapshot backup) {
+        scenario.stop("d1");
+        scenario.getGroup("d1").restore(backup, /* awaitsOperator= */ false);
+        scenario.start("d1");
+        scenario.runForMs(10_000);
+    }
+
+    private static void assertUnavailable(ClientCall<?> call) {
+        assertThat(RestoreTest.getFailureKind(call)).isEqualTo(Reply.Kind.UNAVAILABLE);
+    }
+}
