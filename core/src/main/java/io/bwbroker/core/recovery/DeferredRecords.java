@@ -1,5 +1,8 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.RecoveryReport.Conflict;
@@ -9,8 +12,10 @@ import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.core.state.RecentAttemptRecords;
 import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BlockedLink;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.DeferredRecord;
@@ -18,6 +23,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +46,17 @@ final class DeferredRecords {
         final Map<String, BlockedLink> blockedLinks = new TreeMap<>();
         final List<Conflict> conflicts = new ArrayList<>();
         final List<Conflict> dependents = new ArrayList<>();
+        /** The latest records of each border, newest first. */
+        final ListMultimap<String, VerifiedRecord> recentByNeighbour = ArrayListMultimap.create();
+
+        void addRecentRecord(String neighbourId, VerifiedRecord record) {
+            List<VerifiedRecord> recent = recentByNeighbour.get(neighbourId);
+            recent.add(record);
+            recent.sort(Comparator.comparingLong(VerifiedRecord::getTimeMs).reversed());
+            if (recent.size() > RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT) {
+                recent.removeLast();
+            }
+        }
 
         void blockLink(BlockedLink link) {
             blockedLinks.merge(
@@ -126,6 +143,11 @@ final class DeferredRecords {
                 : summary.conflicts.isEmpty() && scansComplete ? summary.dependents : summary.conflicts;
     }
 
+    /** Returns the latest records that cross the border with {@code neighbourId}, as of the last pass. */
+    List<AttemptRecord> listRecentRecords(String neighbourId) {
+        return Lists.transform(summary.recentByNeighbour.get(neighbourId), VerifiedRecord::toAttemptRecord);
+    }
+
     void writeSummary(RecoveryState.Builder recoveryState) {
         recoveryState
                 .setDeferredCount(deferredCount)
@@ -193,6 +215,8 @@ final class DeferredRecords {
         }
         Summary pass = Objects.requireNonNull(passSummary);
         addRecord(pass, row.getNeighbour(), record.local());
+        pass.addRecentRecord(record.local().getUpstreamDomain(), record);
+        pass.addRecentRecord(record.local().getDownstreamDomain(), record);
         List<Conflict> reported = obstacle.isConflict() ? pass.conflicts : pass.dependents;
         if (reported.size() < MAX_REPORTED_COUNT) {
             reported.add(new Conflict(record.local().getReservationId(), row.getNeighbour(), obstacle.detail()));

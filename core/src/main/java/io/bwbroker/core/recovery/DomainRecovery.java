@@ -13,6 +13,7 @@ import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.RecoveryStates;
 import io.bwbroker.core.state.Scheduler;
 import io.bwbroker.core.state.StoreReader;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BlockedLink;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.LogRecord;
@@ -110,9 +111,14 @@ final class DomainRecovery {
         return deferred.containsAttempt(local);
     }
 
-    /** Returns whether this domain knows of a loss that it has not recovered, so that it cannot vouch for a neighbour. */
+    List<AttemptRecord> listRecentDeferredRecords(String neighbourId) {
+        return deferred.listRecentRecords(neighbourId);
+    }
+
+    /** Returns whether a scan may still return a lost record, so that this domain cannot vouch for a neighbour. */
     boolean lacksRecords() {
-        return isActive() && (!deferred.isEmpty() || !listAwaitedNeighbours().isEmpty());
+        return !deferred.isSettled()
+                || !listAwaitedNeighbours().stream().map(this::getScan).allMatch(NeighbourScan::isComplete);
     }
 
     /** Returns the pending neighbours, except those that the operator has resumed without and written off. */

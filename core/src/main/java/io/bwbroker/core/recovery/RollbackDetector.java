@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import com.google.common.collect.Iterables;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.RecentAttemptRecords;
 import io.bwbroker.proto.AttemptRecord;
@@ -7,6 +8,7 @@ import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.Evidence;
 import io.bwbroker.proto.LogCounters;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges evidence with the neighbours, and suspends the domain when one returns its signature on something that it does not know. */
@@ -50,23 +52,38 @@ final class RollbackDetector {
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
-        int freeBytes = MAX_EVIDENCE_BYTES;
-        for (AttemptRecord attemptRecord : state.getRecentAttemptRecords().listAttemptRecords(neighbourId)) {
+        int freeBytes = addRecords(
+                neighbourId,
+                state.getRecentAttemptRecords().listAttemptRecords(neighbourId),
+                MAX_EVIDENCE_BYTES,
+                evidence::addRecords);
+        addRecords(
+                neighbourId, recovery.listRecentDeferredRecords(neighbourId), freeBytes, evidence::addDeferredRecords);
+        channel.sendMessage(neighbourId, BorderMessage.newBuilder().setEvidence(evidence));
+    }
+
+    /** Passes those of {@code attemptRecords} that fit into {@code maxBytes} to {@code consumer}, and returns the remaining bytes. */
+    private int addRecords(
+            String neighbourId, Iterable<AttemptRecord> attemptRecords, int maxBytes, Consumer<BorderRecord> consumer) {
+        int freeBytes = maxBytes;
+        for (AttemptRecord attemptRecord : attemptRecords) {
             BorderRecord record = records.createRecord(attemptRecord, neighbourId);
             if (record.getSerializedSize() <= freeBytes) {
                 freeBytes -= record.getSerializedSize();
-                evidence.addRecords(record);
+                consumer.accept(record);
             }
         }
-        channel.sendMessage(neighbourId, BorderMessage.newBuilder().setEvidence(evidence));
+        return freeBytes;
     }
 
     void onEvidence(String neighbourId, Evidence evidence) {
         if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
             return;
         }
-        for (int i = 0; i < Math.min(evidence.getRecordsCount(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT); i++) {
-            if (examineRecord(neighbourId, records.verifyRecord(evidence.getRecords(i), neighbourId))) {
+        for (BorderRecord record : Iterables.concat(
+                Iterables.limit(evidence.getRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT),
+                Iterables.limit(evidence.getDeferredRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT))) {
+            if (examineRecord(neighbourId, records.verifyRecord(record, neighbourId))) {
                 return;
             }
         }

@@ -4,7 +4,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.Immutable;
 import com.google.protobuf.ByteString;
-import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Borders;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.ledger.Page;
@@ -89,7 +88,8 @@ final class ScanResponder {
             }
             Page<DeferredRecord> rows = DeferredRecords.readPage(history, cursor.key);
             for (DeferredRecord row : rows.rows()) {
-                AttemptRecord attemptRecord = createAttemptRecord(DeferredRecords.verifyRow(records, row));
+                AttemptRecord attemptRecord =
+                        DeferredRecords.verifyRow(records, row).toAttemptRecord();
                 if (Borders.crossesBorder(attemptRecord.getHold(), neighbourId) && !visitor.test(attemptRecord)) {
                     return new Cursor(
                             true, StoreKeys.createSuccessorKey(Table.DEFERRED_RECORD.createKey(row.getKey())));
@@ -97,22 +97,6 @@ final class ScanResponder {
             }
             return new Cursor(
                     rows.nextCursor() != null, Objects.requireNonNullElse(rows.nextCursor(), ByteString.EMPTY));
-        }
-
-        /** Returns the fields of {@code deferred} that a {@code BorderRecord} needs. This domain has written no credit for it. */
-        private static AttemptRecord createAttemptRecord(VerifiedRecord deferred) {
-            LocalAttempt local = deferred.local();
-            return AttemptRecord.newBuilder()
-                    .setHold(Hold.newBuilder()
-                            .setAttempt(local.key())
-                            .setOffer(deferred.receipt().getOffer())
-                            .setUpstreamDomain(local.getUpstreamDomain())
-                            .setDownstreamDomain(local.getDownstreamDomain())
-                            .setContext(deferred.getAttemptContext()))
-                    .addAllDownstreamOffers(deferred.downstreamOffers())
-                    .addAllCommitReceipts(deferred.commitReceipts())
-                    .addAllReleaseReceipts(deferred.releaseReceipts())
-                    .build();
         }
     }
 

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.proto.AttemptContext;
+import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.CommitReceipt;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.ReleaseReceipt;
 import java.util.List;
@@ -58,6 +60,21 @@ record VerifiedRecord(
                                 writeOff, local.attempt().getStartS()))
                         .setAbandoned(true)
                         .build());
+    }
+
+    /** Returns the fields that a {@code BorderRecord} needs, as those of a domain that has written no credit. */
+    AttemptRecord toAttemptRecord() {
+        return AttemptRecord.newBuilder()
+                .setHold(Hold.newBuilder()
+                        .setAttempt(local.key())
+                        .setOffer(receipt.getOffer())
+                        .setUpstreamDomain(local.getUpstreamDomain())
+                        .setDownstreamDomain(local.getDownstreamDomain())
+                        .setContext(getAttemptContext()))
+                .addAllDownstreamOffers(downstreamOffers)
+                .addAllCommitReceipts(commitReceipts)
+                .addAllReleaseReceipts(releaseReceipts)
+                .build();
     }
 
     boolean isCredited() {

@@ -138,6 +138,26 @@ class RestartEvidenceTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void neighbourWithConflictVouchesOnlyForCurrentState(boolean rollsBack) {
+        Snapshot snapshot = scenario.createSnapshot("d0");
+        Snapshot transitBackup = scenario.createSnapshot("d1");
+        setCapacity("d1", "l0", 40_000);
+        setCapacity("d2", "l1", 40_000);
+        Reservation confirmed = scenario.reserve("final", 30_000).getValue();
+        scenario.rollBack("d0", rollsBack ? snapshot : scenario.createSnapshot("d0"));
+        scenario.restore("d1", transitBackup);
+        scenario.start("d1", "d0");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d0").state()).isEqualTo(RecoveryReport.State.SERVING);
+        assertThat(scenario.getRecovery("d0").recoveredCount()).isEqualTo(rollsBack ? 1 : 0);
+        setCapacity("d1", "l0", 40_000);
+        scenario.startAndResume("d1");
+        assertThat(scenario.reserve("final", 30_000).getValue()).isEqualTo(confirmed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void secondRestoreKeepsLostConfiguration(boolean takesNewBackup) {
         Snapshot backup = scenario.createSnapshot("d1");
         setCapacity("d1", "l0", 40_000);
