@@ -179,7 +179,7 @@ class RestoreEffectsTest(DataLossTestCase):
             declare_outage(self.cluster, "second", "b-c", self.start_s + 600, self.start_s + 1200)
             wait_until("the second outage is reported", lambda: self.count_events("impaired") == 2, 30)
         wait_until(
-            "the restored origin learns of the outage that c has", lambda: self.count_events("impaired") == 1, 30
+            "the restored origin learns of both outages of c again", lambda: self.count_events("impaired") == 2, 30
         )
 
     def test_undecided_request_of_backup_stays_refused(self) -> None:

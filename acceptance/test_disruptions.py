@@ -143,9 +143,6 @@ class RestoredDisruptionTest(DisruptionTestCase):
         self.declare_outage("z-b")
         feeds.append(self.wait_for_reroute(feeds[-1]))
         expected = [self.read_document(feed) for feed in feeds]
-        if domain_id == "a":
-            # No neighbour knows that the reroute has tried `costly` first.
-            expected[-1].pop("earlier_refusals", None)
         last_seq = read_events(self.domains[domain_id], "")[-1]["seq"]
 
         nodes = self.cluster.list_nodes(domain_id)

@@ -16,6 +16,7 @@ import io.bwbroker.core.disruption.NoticeSender;
 import io.bwbroker.core.disruption.OutageHandler;
 import io.bwbroker.core.disruption.TerminationHandler;
 import io.bwbroker.core.model.codec.AttemptSignal;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.names.Identifiers;
 import io.bwbroker.core.model.store.KeyValueStore;
 import io.bwbroker.core.model.store.MemoryStore;
@@ -223,7 +224,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         leadership = new Leadership(
                 log,
                 scheduler,
-                new PendingCalls(log, scheduler),
+                new PendingCalls(log, scheduler, recovery.getDepositProgress()),
                 recovery,
                 guard,
                 coordinator.getParticipant(),
@@ -320,6 +321,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             String customer, String requestId, ReservationRequest request, Consumer<Reply<Reservation>> callback) {
         handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
             leader.guard.checkRequest(customer, requestId, RecoveryPhase.ADMITTING);
+            call.awaitDepositIf(Deposits::isDeposited);
             leader.customers.reserve(customer, requestId, request, call);
         });
     }
@@ -328,6 +330,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void getReservation(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
         handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
             leader.guard.checkRequest(customer, requestId, RecoveryPhase.RECOVERED);
+            call.awaitDepositIf(Deposits::isDeposited);
             leader.customers.getReservation(customer, requestId, call);
         });
     }
@@ -336,6 +339,7 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     public void release(String customer, String requestId, Consumer<Reply<Reservation>> callback) {
         handleCustomerCall(RecoveryPhase.COLLECTED, callback, (leader, call) -> {
             leader.guard.checkRequest(customer, requestId, RecoveryPhase.RECOVERED);
+            call.awaitDepositIf(Deposits::isDeposited);
             leader.customers.release(customer, requestId, call);
         });
     }
@@ -364,13 +368,15 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
         RecoveryPhase minPhase = revisions.isEmpty() ? RecoveryPhase.COLLECTED : RecoveryPhase.ADMITTING;
         handleCustomerCall(minPhase, callback, (leader, call) -> {
             requests.keySet().forEach(id -> leader.guard.checkRequest(customer, id, RecoveryPhase.ADMITTING));
+            revisions.keySet().forEach(id -> leader.guard.checkFeed(customer, id));
+            call.awaitDepositIf(_ -> true);
             leader.groups.reserve(customer, groupId, requests, revisions, call);
         });
     }
 
     @Override
     public void getFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.getFeed(customer, feedId, call));
+        handleFeedCall(customer, feedId, callback, (feeds, call) -> feeds.getFeed(customer, feedId, call));
     }
 
     @Override
@@ -380,40 +386,49 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
             String revisionId,
             FeedRevision revision,
             Consumer<Reply<GroupStatus>> callback) {
-        handleCustomerCall(
-                RecoveryPhase.ADMITTING,
-                callback,
-                (leader, call) -> leader.feedHandler.reviseFeed(customer, feedId, revisionId, revision, call));
+        handleCustomerCall(RecoveryPhase.ADMITTING, callback, (leader, call) -> {
+            leader.guard.checkFeed(customer, feedId);
+            call.awaitDepositIf(_ -> true);
+            leader.feedHandler.reviseFeed(customer, feedId, revisionId, revision, call);
+        });
     }
 
     @Override
     public void getRevision(String customer, String feedId, String revisionId, Consumer<Reply<GroupStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.getRevision(customer, feedId, revisionId, call));
+        handleFeedCall(customer, feedId, callback, (feeds, call) -> {
+            call.awaitDepositIf(_ -> true);
+            feeds.getRevision(customer, feedId, revisionId, call);
+        });
     }
 
     @Override
     public void quoteRevision(
             String customer, String feedId, FeedRevision revision, Consumer<Reply<FeedStatus>> callback) {
-        handleCustomerCall(
-                RecoveryPhase.ADMITTING,
-                callback,
-                (leader, call) -> leader.feedHandler.quoteRevision(customer, feedId, revision, call));
+        handleCustomerCall(RecoveryPhase.ADMITTING, callback, (leader, call) -> {
+            leader.guard.checkFeed(customer, feedId);
+            leader.feedHandler.quoteRevision(customer, feedId, revision, call);
+        });
     }
 
     @Override
     public void releaseFeed(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.releaseFeed(customer, feedId, call));
+        handleFeedCall(customer, feedId, callback, (feeds, call) -> {
+            call.awaitDepositIf(_ -> true);
+            feeds.releaseFeed(customer, feedId, call);
+        });
     }
 
     @Override
     public void quoteFeedRelease(String customer, String feedId, Consumer<Reply<FeedStatus>> callback) {
-        handleFeedCall(callback, (feeds, call) -> feeds.quoteRelease(customer, feedId, call));
+        handleFeedCall(customer, feedId, callback, (feeds, call) -> feeds.quoteRelease(customer, feedId, call));
     }
 
     @Override
     public void getGroup(String customer, String groupId, Consumer<Reply<GroupStatus>> callback) {
-        handleCustomerCall(
-                RecoveryPhase.RECOVERED, callback, (leader, call) -> leader.groups.getGroup(customer, groupId, call));
+        handleCustomerCall(RecoveryPhase.RECOVERED, callback, (leader, call) -> {
+            call.awaitDepositIf(_ -> true);
+            leader.groups.getGroup(customer, groupId, call);
+        });
     }
 
     @Override
@@ -447,7 +462,10 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void putOutage(String actor, Outage outage, Consumer<Reply<Outage>> callback) {
-        handleGatedCall(callback, (leader, call) -> leader.outages.putOutage(actor, outage, call));
+        handleGatedCall(callback, (leader, call) -> {
+            call.awaitDepositIf(_ -> true);
+            leader.outages.putOutage(actor, outage, call);
+        });
     }
 
     @Override
@@ -457,13 +475,17 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
 
     @Override
     public void withdrawOutage(String actor, String id, Consumer<Reply<Boolean>> callback) {
-        handleGatedCall(callback, (leader, call) -> leader.outages.withdrawOutage(actor, id, call));
+        handleGatedCall(callback, (leader, call) -> {
+            call.awaitDepositIf(_ -> true);
+            leader.outages.withdrawOutage(actor, id, call);
+        });
     }
 
     @Override
     public void terminate(String actor, String reservationId, String reason, Consumer<Reply<Termination>> callback) {
         handleGatedCall(callback, (leader, call) -> {
             leader.guard.checkPhase(RecoveryPhase.COLLECTED);
+            call.awaitDepositIf(_ -> true);
             leader.terminations.terminate(actor, reservationId, reason, call);
         });
     }
@@ -511,9 +533,15 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     /** A feed is not whole while a recovery may still return some of its reservations. */
-    private <T> void handleFeedCall(Consumer<Reply<T>> callback, BiConsumer<FeedHandler, PendingCall<T>> handler) {
-        handleCustomerCall(
-                RecoveryPhase.RECOVERED, callback, (leader, call) -> handler.accept(leader.feedHandler, call));
+    private <T> void handleFeedCall(
+            String customer,
+            String feedId,
+            Consumer<Reply<T>> callback,
+            BiConsumer<FeedHandler, PendingCall<T>> handler) {
+        handleCustomerCall(RecoveryPhase.RECOVERED, callback, (leader, call) -> {
+            leader.guard.checkFeed(customer, feedId);
+            handler.accept(leader.feedHandler, call);
+        });
     }
 
     /** As {@link #handleGatedCall}, but fails before {@code minPhase}, and while the customer's token may be a revoked one. */

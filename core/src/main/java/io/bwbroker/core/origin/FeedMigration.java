@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -110,7 +111,10 @@ final class FeedMigration {
     private void appendUpdate(Update update) {
         switch (update) {
             case RowUpdate row
-            when isCurrent(row.stored()) -> log.append(LogRecord.newBuilder().addRelatedReservations(row.assigned()));
+            when isCurrent(row.stored()) ->
+                log.append(LogRecord.newBuilder()
+                        .addRelatedReservations(row.assigned())
+                        .setSkipsDeposit(true));
             case FeedUpdate feed
             when isCurrent(feed) -> {
                 LogRecord.Builder record = feeds.createRecord(feed.feed(), Event.getDefaultInstance());
@@ -118,7 +122,9 @@ final class FeedMigration {
                     // No health has been reported that this could change.
                     record.getFeedBuilder().clearEvents();
                 }
-                log.append(record);
+                // The restore of an old backup migrates again, and its result must not supersede later deposits.
+                FeedSettings.clearMark(record.getFeedBuilder());
+                log.append(record.setSkipsDeposit(true));
             }
             default -> outdated = true;
         }

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
+import io.bwbroker.core.model.feed.FeedSettings;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.HealthReport;
 import io.bwbroker.core.model.feed.LegacyMembers;
@@ -155,6 +157,17 @@ final class Feeds {
         return log.find(StoreKeys.createFeedKey(customer, feedId), Feed.parser());
     }
 
+    /** Returns the outcome of {@code decided} as a recovery has found it in a deposit, or null. The feed's deposited settings include it. */
+    @Nullable
+    Reservation findDeposited(Reservation decided) {
+        if (state.getHeaderView().getIncarnation() == 0) {
+            return null;
+        }
+        Reservation deposited =
+                Deposits.getRow(log::find, Reservations.createKey(decided)).getReservation();
+        return Deposits.hasOutcome(deposited) && deposited.getAttempt().equals(decided.getAttempt()) ? deposited : null;
+    }
+
     /** As {@link FeedState#addLists}, for a reservation in any phase. */
     Reservation addLists(Reservation reservation) {
         return Reservations.isBooked(reservation) && isIndexed()
@@ -297,8 +310,13 @@ final class Feeds {
         if (!Reservations.isUnreleased(member)) {
             editor.addRelease(member);
         }
+        Reservation deposited = receipt == null ? null : findDeposited(member);
+        boolean isDeposited =
+                deposited != null && (Reservations.isUnreleased(member) || !Reservations.isUnreleased(deposited));
         if (receipt == null) {
             editor.updateChangeTime(before, environment.getDomainTimeMs());
+        } else if (isDeposited) {
+            editor.restoreSettings(before);
         } else {
             editor.selectLatestIntent(before, receipt, member);
         }
@@ -314,6 +332,22 @@ final class Feeds {
         if (index >= 0) {
             // This copy of the member has its left_behind.
             record.setReservation(record.getRelatedReservations(index)).removeRelatedReservations(index);
+        }
+        if (receipt != null) {
+            FeedSettings.clearMark(record.getFeedBuilder());
+        }
+        if (receipt != null
+                && before.getRecoveredIntentMs() > member.getArrivalMs()
+                && (Reservations.isUnreleased(member) || !member.getReplacedBy().isEmpty())) {
+            // The intent may need reservations that have yet to return. Their confirmation reports the health.
+            record.getFeedBuilder()
+                    .clearEvents()
+                    .getFeedBuilder()
+                    .setReportedHealth(before.getReportedHealth())
+                    .setReportedUnprotected(before.getReportedUnprotected());
+            if (before.hasReportedOutage()) {
+                record.getFeedBuilder().getFeedBuilder().setReportedOutage(before.getReportedOutage());
+            }
         }
         return record.addAllRelatedReservations(replaced);
     }
@@ -335,6 +369,7 @@ final class Feeds {
         LogRecord.Builder record = LogRecord.newBuilder()
                 .setFeed(HealthReport.createRecord(feed, cause, getNowS(), clockGuard.getPastEndS()));
         feed.compactLabels(record.getFeedBuilder().getFeedBuilder());
+        FeedSettings.markIfChanged(record.getFeedBuilder());
         feed.listBooked().stream()
                 .filter(booked -> !booked.equals(log.findReservation(Reservations.createKey(booked))))
                 .forEach(record::addRelatedReservations);
@@ -415,7 +450,23 @@ final class Feeds {
                     .build()));
         }
         releasing.forEach(editor::putReservation);
-        editor.addMember(member, old);
+        Feed before = editor.getState().feed();
+        if (!isChange(member)) {
+            editor.addFirst(
+                    member,
+                    before.getLacksFirst()
+                            && Deposits.getRow(
+                                                    log::find,
+                                                    StoreKeys.createFeedKey(
+                                                            member.getCustomer(), member.getRequestId()))
+                                            .getDepositId()
+                                    == 0);
+        } else {
+            editor.addMember(member, old);
+            if (findDeposited(member) != null) {
+                editor.restoreSettings(before);
+            }
+        }
         return releasing;
     }
 

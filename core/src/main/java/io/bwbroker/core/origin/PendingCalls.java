@@ -6,21 +6,27 @@ import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client calls that wait for an answer, so that each gets exactly one, also when leadership is lost. */
 public final class PendingCalls {
     private static final long BARRIER_TIMEOUT_MS = 900;
 
+    private record DelayedAnswer(long depositId, Runnable sender) {}
+
     /** One waiting call. All answers but the first are ignored. */
     public final class PendingCall<T> {
         private final Consumer<Reply<T>> callback;
         private final long startMs = scheduler.getMonotonicMs();
         private boolean open = true;
+        private Predicate<T> needsDeposit = _ -> false;
         private @Nullable Runnable timeoutAction;
         private RequestQueue.@Nullable Waiter waiter;
         private RequestQueue.@Nullable Permit permit;
@@ -30,9 +36,29 @@ public final class PendingCalls {
         }
 
         public void complete(Reply<T> reply) {
+            long depositId = deposits.getLastId();
+            if (open
+                    && reply instanceof Reply.Success<T>(T value)
+                    && needsDeposit.test(value)
+                    && deposits.isAwaited(depositId)) {
+                leaveQueue();
+                releasePermit();
+                delayedAnswers.putIfAbsent(this, new DelayedAnswer(depositId, () -> sendReply(reply)));
+            } else {
+                sendReply(reply);
+            }
+        }
+
+        /** Delays each value that passes {@code condition} until a neighbour has the deposits of the state that it was derived from. */
+        public void awaitDepositIf(Predicate<T> condition) {
+            needsDeposit = condition;
+        }
+
+        private void sendReply(Reply<T> reply) {
             if (open) {
                 open = false;
                 openCalls.remove(this);
+                delayedAnswers.remove(this);
                 leaveQueue();
                 releasePermit();
                 callback.accept(reply);
@@ -121,15 +147,21 @@ public final class PendingCalls {
 
     private final LeaderLog log;
     private final Scheduler scheduler;
+    private final DepositProgress deposits;
+
+    /** In the order of their deposit IDs. */
+    private final SequencedMap<PendingCall<?>, DelayedAnswer> delayedAnswers = new LinkedHashMap<>();
     /** Oldest first. */
     private final Set<PendingCall<?>> openCalls = new LinkedHashSet<>();
 
     private final Scheduler.PeriodicCheck timeoutCheck;
 
-    public PendingCalls(LeaderLog log, Scheduler scheduler) {
+    public PendingCalls(LeaderLog log, Scheduler scheduler, DepositProgress deposits) {
+        this.deposits = deposits;
         this.log = log;
         this.scheduler = scheduler;
         this.timeoutCheck = scheduler.createPeriodicCheck(this::checkTimeouts);
+        deposits.setListener(this::sendDelayedAnswers);
     }
 
     public <T> PendingCall<T> open(Consumer<Reply<T>> callback) {
@@ -141,6 +173,13 @@ public final class PendingCalls {
 
     public void failAll() {
         List.copyOf(openCalls).forEach(call -> call.fail(Reply.Kind.NOT_LEADER, "the leader changed; repeat the call"));
+    }
+
+    private void sendDelayedAnswers() {
+        while (!delayedAnswers.isEmpty()
+                && !deposits.isAwaited(delayedAnswers.firstEntry().getValue().depositId)) {
+            delayedAnswers.pollFirstEntry().getValue().sender.run();
+        }
     }
 
     private boolean checkTimeouts() {

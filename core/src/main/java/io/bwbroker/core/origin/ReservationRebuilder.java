@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.signalling.ReservationReceipts;
@@ -71,6 +72,10 @@ public record ReservationRebuilder(Coordinator coordinator) {
                             local.attempt().getDomainsList(),
                             listOffers(receipt, attemptRecord.getDownstreamOffersList()))
                     .build();
+            Reservation deposited = coordinator.getFeeds().findDeposited(reservation);
+            if (deposited != null) {
+                reservation = DepositRebuilder.addDepositedFields(reservation, deposited);
+            }
         } else if (!reservation.getAttempt().equals(local.key())) {
             coordinator
                     .getEnvironment()
@@ -96,7 +101,32 @@ public record ReservationRebuilder(Coordinator coordinator) {
                     .build();
             appendToReleasingGroup(reservation);
         }
-        return coordinator.getFeeds().createRecord(reservation, release.getFeed());
+        LogRecord.Builder record = coordinator.getFeeds().createRecord(reservation, release.getFeed());
+        addDepositedLists(record.getReservationBuilder());
+        record.getRelatedReservationsBuilderList().forEach(this::addDepositedLists);
+        return record;
+    }
+
+    /** Returns the reservation of {@code local} if a deposit shows that a write-off has ended it with 410, or else null. */
+    public @Nullable Reservation findWrittenOff(LocalAttempt local) {
+        Reservation deposited = Deposits.getRow(
+                        coordinator.getLog()::find,
+                        createKey(local, local.attempt().getRequestId()))
+                .getReservation();
+        return deposited.getNeverConfirmed() && deposited.getAttempt().equals(local.key()) ? deposited : null;
+    }
+
+    /** Continues the release of the adopted {@code local} if a deposit shows one. */
+    public void beginDepositedRelease(LocalAttempt local) {
+        new DepositRebuilder(coordinator)
+                .beginDepositedRelease(createKey(local, local.attempt().getRequestId()));
+    }
+
+    private void addDepositedLists(Reservation.Builder rebuilt) {
+        Reservation deposited = coordinator.getFeeds().findDeposited(rebuilt.build());
+        if (deposited != null) {
+            DepositRebuilder.copyLists(deposited, rebuilt);
+        }
     }
 
     /** A group that has bought nothing has no other receipt. */

@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
@@ -112,6 +113,21 @@ public final class CallGuard {
                     Reply.Kind.UNAVAILABLE,
                     "",
                     state.getDomainId() + " has lost the outcome of " + requestId + ", and has not recovered it yet");
+        }
+    }
+
+    /** @throws InvalidInputException while a conflict keeps a reservation out of the feed of {@code requestId} */
+    public void checkFeed(String customer, String requestId) {
+        if (hasReached(RecoveryPhase.COMPLETE)) {
+            return;
+        }
+        Reservation named = log.findReservation(StoreKeys.createReservationKey(customer, requestId));
+        if (recovery.isDeferred(customer, requestId)
+                || recovery.isFeedDeferred(customer, named == null ? requestId : Reservations.getFeedId(named))) {
+            throw new InvalidInputException(
+                    Reply.Kind.UNAVAILABLE,
+                    "",
+                    state.getDomainId() + " has not yet recovered every reservation of the feed of " + requestId);
         }
     }
 

@@ -24,6 +24,7 @@ import io.bwbroker.proto.RecoveryState;
 import io.bwbroker.proto.ReservationRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,9 +41,13 @@ import org.jspecify.annotations.Nullable;
 final class DeferredRecords {
     static final int MAX_REPORTED_COUNT = 100;
 
+    /** With this many, every feed counts as incomplete. */
+    private static final int MAX_FEED_COUNT = 65_536;
+
     /** What a set of deferred records concerns. */
     private static final class Summary {
         final Set<String> neighbourIds = new TreeSet<>();
+        final Set<ByteString> feedKeys = new HashSet<>();
         final Map<String, BlockedLink> blockedLinks = new TreeMap<>();
         final List<Conflict> conflicts = new ArrayList<>();
         final List<Conflict> dependents = new ArrayList<>();
@@ -57,6 +62,9 @@ final class DeferredRecords {
                 recent.removeLast();
             }
         }
+
+        /** Whether feedKeys may lack a feed. It is not replicated. */
+        boolean omitsFeeds;
 
         void blockLink(BlockedLink link) {
             blockedLinks.merge(
@@ -100,6 +108,7 @@ final class DeferredRecords {
         deferredCount = stored.getDeferredCount();
         summary.neighbourIds.addAll(stored.getDeferringNeighboursList());
         stored.getBlockedLinksList().forEach(summary::blockLink);
+        summary.omitsFeeds = !isEmpty();
     }
 
     boolean isEmpty() {
@@ -121,6 +130,11 @@ final class DeferredRecords {
 
     boolean containsAttempt(LocalAttempt local) {
         return summary.neighbourIds.stream().anyMatch(id -> findRow(createKey(id, local)) != null);
+    }
+
+    /** Returns whether a reservation of the feed may be deferred. */
+    boolean containsFeed(String customer, String feedId) {
+        return summary.omitsFeeds || summary.feedKeys.contains(StoreKeys.createFeedKey(customer, feedId));
     }
 
     /** Returns whether the reservation that {@code record} replaces or extends is deferred. */
@@ -175,9 +189,9 @@ final class DeferredRecords {
                             .setKey(key)
                             .setNeighbour(neighbourId)
                             .setRecord(record)));
-            addRecord(summary, neighbourId, verified.local());
+            addRecord(summary, neighbourId, verified);
             if (passSummary != null) {
-                addRecord(passSummary, neighbourId, verified.local());
+                addRecord(passSummary, neighbourId, verified);
             }
         }
     }
@@ -214,7 +228,7 @@ final class DeferredRecords {
             return;
         }
         Summary pass = Objects.requireNonNull(passSummary);
-        addRecord(pass, row.getNeighbour(), record.local());
+        addRecord(pass, row.getNeighbour(), record);
         pass.addRecentRecord(record.local().getUpstreamDomain(), record);
         pass.addRecentRecord(record.local().getDownstreamDomain(), record);
         List<Conflict> reported = obstacle.isConflict() ? pass.conflicts : pass.dependents;
@@ -232,7 +246,15 @@ final class DeferredRecords {
         }
     }
 
-    private void addRecord(Summary target, String neighbourId, LocalAttempt local) {
+    private void addRecord(Summary target, String neighbourId, VerifiedRecord record) {
+        LocalAttempt local = record.local();
+        target.omitsFeeds |= target.feedKeys.size() == MAX_FEED_COUNT;
+        if (local.isOrigin() && !target.omitsFeeds) {
+            String feedId = record.receipt().getReservation().getFeedId();
+            target.feedKeys.add(StoreKeys.createFeedKey(
+                    local.attempt().getCustomer(),
+                    feedId.isEmpty() ? local.attempt().getRequestId() : feedId));
+        }
         target.neighbourIds.add(neighbourId);
         for (String linkId : List.of(local.getIngress(), local.getEgress())) {
             if (state.getLinks().getCalendars().containsKey(linkId)) {

@@ -42,6 +42,7 @@ final class DomainRecovery {
     private final BorderChannel channel;
     private final BorderRecords records;
     private final RecordAdopter adopter;
+    private final DepositAdopter deposits;
     private final DeferredRecords deferred;
     private final NeighbourDirectory directory;
     private final StartupGate gate;
@@ -58,6 +59,7 @@ final class DomainRecovery {
             BorderChannel channel,
             BorderRecords records,
             RecordAdopter adopter,
+            DepositAdopter deposits,
             NeighbourDirectory directory,
             StartupGate gate,
             Runnable progressListener) {
@@ -70,6 +72,7 @@ final class DomainRecovery {
         this.channel = channel;
         this.records = records;
         this.adopter = adopter;
+        this.deposits = deposits;
         this.progressListener = progressListener;
         deferred = new DeferredRecords(state, reader, records, this::tryAdoption);
         progressCheck = scheduler.createPeriodicCheck(this::checkProgress);
@@ -105,6 +108,10 @@ final class DomainRecovery {
 
     boolean isDeferred(String customer, String requestId) {
         return deferred.containsRequest(customer, requestId);
+    }
+
+    boolean isFeedDeferred(String customer, String feedId) {
+        return deferred.containsFeed(customer, feedId);
     }
 
     boolean isDeferred(LocalAttempt local) {
@@ -277,6 +284,9 @@ final class DomainRecovery {
 
     /** Returns false if this domain may lack {@code record}, and cannot verify it. */
     private boolean adoptRecord(String neighbourId, BorderRecord record) {
+        if (record.hasDepositChunk()) {
+            return deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
+        }
         if (adopter.isKnown(record)) {
             return true;
         }

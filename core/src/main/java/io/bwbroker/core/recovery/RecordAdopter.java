@@ -3,6 +3,7 @@ package io.bwbroker.core.recovery;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.Projections;
@@ -23,6 +24,7 @@ import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.MaintenanceWindow;
 import io.bwbroker.proto.ReleaseRecord;
+import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Termination;
 import java.util.List;
 import java.util.Set;
@@ -81,6 +83,14 @@ record RecordAdopter(
         AttemptRecord existing = log.findAttemptRecord(local.key());
         if (existing != null && !isReleaseMissing(existing, record)) {
             return null;
+        }
+        Reservation ended = existing == null && local.isOrigin() && !record.isReleased()
+                ? reservations.findWrittenOff(local)
+                : null;
+        Disruption depositedWriteOff = ended == null ? null : Reservations.findWriteOff(List.of(ended));
+        if (ended != null && depositedWriteOff != null) {
+            return adoptRecord(
+                    record.withWriteOff(depositedWriteOff, ended.getReleasedAtS()), unscannedNeighbours, standsAlone);
         }
         if (existing == null && record.receipt().hasGroup()) {
             groups.recordMember(record);
@@ -147,6 +157,9 @@ record RecordAdopter(
         participant.forgetAttempt(local);
         appendLostTermination(record);
         log.append(logRecord.setAdoption(adoption)).markAwaited();
+        if (local.isOrigin()) {
+            reservations.beginDepositedRelease(local);
+        }
         return null;
     }
 

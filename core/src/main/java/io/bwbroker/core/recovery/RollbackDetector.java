@@ -23,6 +23,8 @@ final class RollbackDetector {
     private final StartupGate gate;
     private final DomainRecovery recovery;
     private final RecordAdopter adopter;
+    private final DepositAdopter deposits;
+    private final DepositKeeper depositKeeper;
     private final Runnable gateListener;
     private final Runnable rollbackListener;
 
@@ -34,6 +36,8 @@ final class RollbackDetector {
             StartupGate gate,
             DomainRecovery recovery,
             RecordAdopter adopter,
+            DepositAdopter deposits,
+            DepositKeeper depositKeeper,
             Runnable gateListener,
             Runnable rollbackListener) {
         this.state = state;
@@ -43,6 +47,8 @@ final class RollbackDetector {
         this.gate = gate;
         this.recovery = recovery;
         this.adopter = adopter;
+        this.deposits = deposits;
+        this.depositKeeper = depositKeeper;
         this.gateListener = gateListener;
         this.rollbackListener = rollbackListener;
     }
@@ -51,6 +57,7 @@ final class RollbackDetector {
         Evidence.Builder evidence = Evidence.newBuilder()
                 .setIncomplete(recovery.lacksRecords())
                 .setDepth(recovery.getDepth())
+                .setLastDeposit(depositKeeper.getLastChunk(neighbourId))
                 .setSignedPosition(positions.getStoredPosition(neighbourId));
         int freeBytes = addRecords(
                 neighbourId,
@@ -77,7 +84,8 @@ final class RollbackDetector {
     }
 
     void onEvidence(String neighbourId, Evidence evidence) {
-        if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))) {
+        if (examinePosition(neighbourId, positions.verifyPosition(evidence.getSignedPosition()))
+                || examinePosition(neighbourId, deposits.findLostPosition(evidence.getLastDeposit()))) {
             return;
         }
         for (BorderRecord record : Iterables.concat(

@@ -8,10 +8,13 @@ import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.RecoveryReport;
 import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.origin.Coordinator;
+import io.bwbroker.core.origin.DepositProgress;
+import io.bwbroker.core.origin.DepositRebuilder;
 import io.bwbroker.core.origin.ReservationRebuilder;
 import io.bwbroker.core.signalling.Participant;
 import io.bwbroker.core.signalling.SignalFilter;
 import io.bwbroker.core.state.ClockGuard;
+import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
 import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.core.state.Scheduler;
@@ -45,6 +48,8 @@ public final class RollbackGuard implements SignalFilter {
     private final RecoveryGossip gossip;
     private final DomainRecovery recovery;
     private final ScanResponder scanResponder;
+    private final DepositKeeper depositKeeper;
+    private final DepositSender depositSender;
     private final CommitTracer tracer;
     private final SiblingSearch siblings;
     private final CallGuard calls;
@@ -84,12 +89,20 @@ public final class RollbackGuard implements SignalFilter {
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
         RecordAdopter adopter =
                 new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
+        DepositAdopter deposits = new DepositAdopter(
+                state,
+                log,
+                new ConfigChanges(state, log, clockGuard, environment),
+                records.sealer(),
+                new DepositRebuilder(coordinator));
+        depositKeeper = new DepositKeeper(reader, channel);
+        depositSender = new DepositSender(state, reader, channel, records.sealer(), sessions);
         NeighbourDirectory neighbours = new NeighbourDirectory(state, log, sessions);
         gate = new StartupGate(log, scheduler, channel, sessions, neighbours);
         positions = new PositionExchange(state, log, scheduler, channel, sessions);
         gossip = new RecoveryGossip(state, scheduler, channel, recoveredDomainListener);
         recovery = new DomainRecovery(
-                state, reader, channel, records, adopter, neighbours, gate, this::onRecoveryProgress);
+                state, reader, channel, records, adopter, deposits, neighbours, gate, this::onRecoveryProgress);
         scanResponder = new ScanResponder(state, reader, channel, records, recovery::getDepth);
         tracer = new CommitTracer(state, log, reader, channel, records, participant, this::onUncommittedAttempt);
         siblings = new SiblingSearch(reader, channel, records, groups);
@@ -102,6 +115,8 @@ public final class RollbackGuard implements SignalFilter {
                 gate,
                 recovery,
                 adopter,
+                deposits,
+                depositKeeper,
                 this::resumeReservations,
                 rollbackListener);
         filter = new RecoverySignalFilter(records, adopter, recovery, detector, calls, tracer, siblings, sessions);
@@ -120,6 +135,10 @@ public final class RollbackGuard implements SignalFilter {
         return calls;
     }
 
+    public DepositProgress getDepositProgress() {
+        return depositSender;
+    }
+
     public Coordinator getCoordinator() {
         return coordinator;
     }
@@ -136,6 +155,7 @@ public final class RollbackGuard implements SignalFilter {
 
     public void onEntryDurable() {
         positions.announceIfDue();
+        depositSender.onEntryDurable();
         // The entry may have written off or removed an awaited neighbour.
         detector.openGateIfVouched();
     }
@@ -164,10 +184,12 @@ public final class RollbackGuard implements SignalFilter {
         sessions.setConnected(neighbourId, true);
         detector.sendEvidence(neighbourId);
         gossip.onNeighbourConnected(neighbourId);
+        depositSender.resetTransfer(neighbourId);
     }
 
     public void onNeighbourDisconnected(String neighbourId) {
         sessions.setConnected(neighbourId, false);
+        depositSender.resetTransfer(neighbourId);
         detector.openGateIfVouched();
     }
 
@@ -175,7 +197,14 @@ public final class RollbackGuard implements SignalFilter {
         clockGuard.recordNeighbourTime(signal.getVerifiedTimeS());
         BorderMessage message = BorderChannel.decodeMessage(signal);
         switch (message.getKindCase()) {
-            case EVIDENCE -> detector.onEvidence(neighbourId, message.getEvidence());
+            case EVIDENCE -> {
+                sessions.setKeepsDeposits(neighbourId, message.getEvidence().hasLastDeposit());
+                depositSender.updateTransfer(neighbourId);
+                detector.onEvidence(neighbourId, message.getEvidence());
+            }
+            case DEPOSIT_BATCH -> depositKeeper.onBatch(neighbourId, message.getDepositBatch());
+            case DEPOSIT_ACKNOWLEDGEMENT ->
+                depositSender.onAcknowledgement(neighbourId, message.getDepositAcknowledgement());
             case EVIDENCE_REQUEST -> detector.sendEvidence(neighbourId);
             case SCAN_REQUEST -> {
                 if (message.getScanRequest().hasDepth()) {

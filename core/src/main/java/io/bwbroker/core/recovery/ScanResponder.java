@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a recovering neighbour every committed attempt of their border, one page at a time. The deferred records come first, so
+ * Sends a recovering neighbour its deposits and every committed attempt of their border, one page at a time. The deferred records come first, so
  * that one which is adopted during the scan is not missed. The cursor stays here,
  * because it would reveal the traffic of other borders.
  */
@@ -47,7 +47,12 @@ final class ScanResponder {
     }
 
     @Immutable
-    private record Cursor(boolean inDeferredRecords, ByteString key) {}
+    private record Cursor(boolean inDeferredRecords, ByteString key, long afterDepositId) {
+        /** Follows all deposits. */
+        Cursor(boolean inDeferredRecords, ByteString key) {
+            this(inDeferredRecords, key, Long.MAX_VALUE);
+        }
+    }
 
     @Immutable
     private record PageResult(ScanPage page, @Nullable Cursor nextCursor) {}
@@ -68,12 +73,24 @@ final class ScanResponder {
                     .setScanId(previousPage.getScanId())
                     .setPageIndex(previousPage.getPageIndex() + 1);
             int[] byteCount = {0};
-            Cursor nextCursor = scanRecords(history, attemptRecord -> {
-                BorderRecord record = records.createRecord(attemptRecord, neighbourId);
+            Predicate<BorderRecord> collector = record -> {
                 page.addRecords(record);
                 byteCount[0] += record.getSerializedSize();
                 return byteCount[0] < TARGET_PAGE_BYTES && page.getRecordsCount() < maxRecordCount;
-            });
+            };
+            boolean hasAllDeposits = DepositKeeper.scanChunks(
+                    history.view(),
+                    neighbourId,
+                    cursor.afterDepositId,
+                    chunk -> collector.test(
+                            BorderRecord.newBuilder().setDepositChunk(chunk).build()));
+            Cursor nextCursor = hasAllDeposits
+                    ? scanRecords(
+                            history, attemptRecord -> collector.test(records.createRecord(attemptRecord, neighbourId)))
+                    : new Cursor(
+                            cursor.inDeferredRecords,
+                            cursor.key,
+                            page.getRecordsList().getLast().getDepositChunk().getId());
             page.setLast(nextCursor == null)
                     .setChecksum(extendChecksum(previousPage.getChecksum(), page.getRecordsList()));
             return new PageResult(page.build(), nextCursor);
@@ -123,6 +140,7 @@ final class ScanResponder {
                 Hashing.murmur3_128().newHasher().putBytes(checksum.getDigest().toByteArray());
         for (BorderRecord record : pageRecords) {
             hasher.putBytes(record.getAttempt().toByteArray());
+            hasher.putBytes(record.getDepositChunk().getContent().toByteArray());
             record.getReleaseReceiptsList().forEach(receipt -> hasher.putBytes(receipt.toByteArray()));
         }
         return ScanChecksum.newBuilder()
@@ -151,7 +169,10 @@ final class ScanResponder {
             scan.busy = true;
             PageResult result = new PageResult(
                     page.setStatus(createStatus(neighbourId)).build(),
-                    new Cursor(state.getHeader().getRecovery().getDeferringNeighboursCount() > 0, ByteString.EMPTY));
+                    new Cursor(
+                            state.getHeader().getRecovery().getDeferringNeighboursCount() > 0,
+                            ByteString.EMPTY,
+                            /* afterDepositId= */ 0));
             // After the barrier the store has the outcome of every hold that the status does not count.
             reader.log().getOpenEntry().runWhenDurable(() -> finishPage(neighbourId, scan, result));
         } else if (cursor != null

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 public final class SessionTable {
     private final Set<String> connectedIds = new TreeSet<>();
     private final Set<String> heardIds = new TreeSet<>();
+    private final Set<String> depositKeeperIds = new TreeSet<>();
 
     public List<String> listConnected() {
         return List.copyOf(connectedIds);
@@ -22,6 +23,19 @@ public final class SessionTable {
             connectedIds.add(neighbourId);
         } else {
             connectedIds.remove(neighbourId);
+        }
+    }
+
+    /** Returns whether {@code neighbourId} is connected, and its latest evidence has shown that it keeps deposits. */
+    boolean keepsDeposits(String neighbourId) {
+        return isConnected(neighbourId) && depositKeeperIds.contains(neighbourId);
+    }
+
+    void setKeepsDeposits(String neighbourId, boolean keepsDeposits) {
+        if (keepsDeposits) {
+            depositKeeperIds.add(neighbourId);
+        } else {
+            depositKeeperIds.remove(neighbourId);
         }
     }
 

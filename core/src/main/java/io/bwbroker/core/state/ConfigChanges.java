@@ -28,6 +28,10 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
 
     /** @throws InvalidInputException if {@code change} does not apply, or leaves a link less capacity than its load */
     public PendingEntry append(String actor, ConfigChange change) {
+        return append(actor, change, /* skipsDeposit= */ false);
+    }
+
+    public PendingEntry append(String actor, ConfigChange change, boolean skipsDeposit) {
         ConfigValidator.validateChange(state.getDomainId(), state.getConfig().getMessage(), change);
         MaintenanceWindow window = change.getPutMaintenanceWindow();
         switch (change.getChangeCase()) {
@@ -41,6 +45,7 @@ public record ConfigChanges(DomainState state, LeaderLog log, ClockGuard clockGu
             default -> {}
         }
         PendingEntry entry = log.append(LogRecord.newBuilder()
+                .setSkipsDeposit(skipsDeposit)
                 .setConfigChange(ConfigChangeEntry.newBuilder()
                         .setSeq(state.getHeader().getConfigChangeCount() + 1)
                         .setActor(actor)

@@ -35,6 +35,7 @@ public final class DomainState {
     private final KeyValueStore store;
     private final EventTable events = new EventTable();
     private final StateHeader.Builder header = StateHeader.newBuilder();
+    private final DepositTable deposits = new DepositTable(header);
     private final Ledger ledger;
     private final LoadTable loads;
     private final RecentAttemptRecords recentAttemptRecords;
@@ -59,6 +60,7 @@ public final class DomainState {
                 recentAttemptRecords,
                 openReservations,
                 events,
+                deposits,
                 new RecoveryApplier(header, loads.links));
         this.store = store;
 
@@ -170,6 +172,9 @@ public final class DomainState {
         for (ByteString record : entry.getRecordsList()) {
             applyRecord(RecordCodec.decodeLoggedRecord(record), durableTransaction);
         }
+        if (entry.getFormatVersion() < DepositTable.MIN_FORMAT_VERSION) {
+            deposits.discardContent();
+        }
         if (entry.getRecordsCount() > 0) {
             writeHeader(durableTransaction);
         }
@@ -190,6 +195,7 @@ public final class DomainState {
 
     /** Called after the last record of an entry. */
     void writeHeader(Transaction transaction) {
+        deposits.finishEntry(transaction);
 
         transaction.put(
                 Table.HEADER.getFirstKey(),

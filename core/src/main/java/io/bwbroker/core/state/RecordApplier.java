@@ -32,6 +32,7 @@ record RecordApplier(
         RecentAttemptRecords recentAttemptRecords,
         OpenReservations openReservations,
         EventTable events,
+        DepositTable deposits,
         RecoveryApplier recovery) {
     /** The caller reverts the header on a rollback, and writes it after the last record of an entry. */
     void applyRecord(LoggedRecord record, Transaction transaction) {
@@ -48,6 +49,15 @@ record RecordApplier(
             } else if (hold.getAttempt().isOrigin()) {
                 openReservations.decideRequest(hold, commit, transaction);
             }
+            if ((hold.getAttempt().isOrigin() && hold.getAttempt().isLast())
+                    || commit.getExtension().getReservation().getEarlierRefusalsCount() > 0) {
+                deposits.collectCommit(
+                        hold.toHold(),
+                        openReservations.find(StoreKeys.createReservationKey(
+                                hold.getAttempt().getCustomer(),
+                                hold.getAttempt().getRequestId())),
+                        transaction);
+            }
         } else if (record instanceof LoggedRecord.Request request) {
             openReservations.addRequest(request, transaction);
         } else if (record instanceof LoggedRecord.Completion completion) {
@@ -60,6 +70,10 @@ record RecordApplier(
     }
 
     private void applyMessage(LogRecord record, Transaction transaction) {
+        if (deposits.applyRecord(record, transaction)) {
+            return;
+        }
+        deposits.collectRecord(record, transaction);
         recovery.applyRecord(record, transaction);
         switch (record.getRecordCase()) {
             case HOLD -> applyHold(LoggedHold.fromMessage(record.getHold()), transaction);
@@ -98,7 +112,7 @@ record RecordApplier(
                 transaction.put(
                         Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
                         record.getTermination());
-            case RELATIONS_INDEXED, IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
+            case DEPOSIT_CHUNK, DEPOSITED_ROW, RELATIONS_INDEXED, IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
         }
         if (record.getConfirmation()) {
             record.getRelatedReservationsList().stream()

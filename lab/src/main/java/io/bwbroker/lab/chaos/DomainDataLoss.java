@@ -27,8 +27,6 @@ final class DomainDataLoss {
     DomainDataLoss(ScenarioRun run, Function<TrafficProfile, String> domainSelector) throws InterruptedException {
         this.run = run;
         workload = run.startLoad();
-        // An origin may refuse a diverse path without a signal, and then no neighbour can return that outcome to it.
-        workload.omitDiversePaths();
         domain = domainSelector.apply(workload.getProfile());
         nodes = run.faults.listNodes(domain);
         run.addFigure("domain", domain);

@@ -39,7 +39,6 @@ final class MixedWorkload implements Supplier<LoadCall> {
     /** Each is extended, protected or released at most once, so that those calls do not invalidate each other. */
     private final Deque<LoadCall> unusedConfirmedFeeds = new ArrayDeque<>();
 
-    private boolean omitsDiversePaths;
     private long derivedCount;
     private long stalledCount;
     private long faultRefusalCount;
@@ -53,7 +52,7 @@ final class MixedWorkload implements Supplier<LoadCall> {
     @Override
     public synchronized LoadCall get() {
         int choice = unusedConfirmedFeeds.isEmpty() ? NEW_FEED_CHOICE : random.nextInt(CHOICE_COUNT);
-        return switch (choice == DIVERSE_PATH_CHOICE && omitsDiversePaths ? NEW_FEED_CHOICE : choice) {
+        return switch (choice) {
             case 0 -> {
                 LoadCall base = unusedConfirmedFeeds.removeLast();
                 yield deriveCall(base, "{\"extends\":\"" + base.requestId() + "\",\"duration_s\":1800}");
@@ -78,10 +77,6 @@ final class MixedWorkload implements Supplier<LoadCall> {
                 yield feed;
             }
         };
-    }
-
-    synchronized void omitDiversePaths() {
-        omitsDiversePaths = true;
     }
 
     private LoadCall deriveCall(LoadCall base, String body) {

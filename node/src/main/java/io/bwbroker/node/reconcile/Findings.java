@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.core.model.store.StoreKeys.Table;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Collects what one party's own records show about its neighbour's conduct in the period. */
 final class Findings {
@@ -144,11 +146,16 @@ final class Findings {
                 .get(
                         Table.CONFIG_CHANGE.createKey(ConfigChanges.getChangeSeq(claim.getSerial())),
                         ConfigChangeEntry.parser());
-        Outage outage =
-                entry == null ? Outage.getDefaultInstance() : entry.getChange().getPutOutage();
-        return outage.getLink().equals(claim.getLink())
-                && outage.getStartS() <= claim.getStartS()
-                && claim.getEndS() <= outage.getEndS();
+        // A recovery gives the declaration another seq.
+        return Stream.of(
+                        entry == null
+                                ? Outage.getDefaultInstance()
+                                : entry.getChange().getPutOutage(),
+                        Deposits.getRow(snapshot.rows()::get, Table.CONFIG_CHANGE.createKey(claim.getSerial()))
+                                .getOutage())
+                .anyMatch(outage -> outage.getLink().equals(claim.getLink())
+                        && outage.getStartS() <= claim.getStartS()
+                        && claim.getEndS() <= outage.getEndS());
     }
 
     FindingList createList() {

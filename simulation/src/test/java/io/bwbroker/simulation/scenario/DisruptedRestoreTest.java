@@ -54,6 +54,7 @@ class DisruptedRestoreTest {
     @ValueSource(strings = {"az", "z-destination"})
     void outageThatItsOwnerHasLostEndsWhenTheOwnerServes(String linkId) {
         scenario = new RollbackScenario(spec);
+        scenario.disableDeposits("z");
         reserve("feed", createRequest("z"));
         Snapshot backup = scenario.createSnapshot("z");
         putOutage("z", linkId);
@@ -77,6 +78,7 @@ class DisruptedRestoreTest {
     @ValueSource(booleans = {false, true})
     void lostOutageEndsAtOriginThatWasDown(boolean restoresOrigin) {
         scenario = new RollbackScenario(spec);
+        scenario.disableDeposits("z");
         reserve("feed", createRequest("z"));
         Snapshot ownerBackup = scenario.createSnapshot("z");
         putOutage("z", "az");

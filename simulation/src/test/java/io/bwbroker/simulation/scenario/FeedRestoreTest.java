@@ -179,7 +179,7 @@ class FeedRestoreTest {
                     .isEqualTo(expectedCostsMicros.get(index));
             assertThat(describeFeed()).isEqualTo(expected);
         }
-        assertThat(getFeed().feed().getLabelsMap()).isEqualTo(released ? Map.of() : Map.of("name", "second"));
+        assertThat(getFeed().feed().getLabelsMap()).isEqualTo(Map.of("name", "second"));
         scenario.finish();
     }
 

@@ -205,9 +205,10 @@ class GroupRestoreTest {
                 .containsOnly(Phase.CONFIRMED);
     }
 
-    /** No neighbour knows a member between two sites of the origin. */
+    /** Without deposits, no neighbour knows a member between two sites of the origin. */
     @Test
     void retryBooksMemberWithinOrigin() {
+        scenario.disableDeposits("d1");
         requests.put("local", createRequest("d1", 8_000));
         requests.put("east", createRequest("d3", 8_000));
         Snapshot snapshot = scenario.createSnapshot("d1");

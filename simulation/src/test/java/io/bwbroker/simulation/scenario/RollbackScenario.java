@@ -2,6 +2,7 @@ package io.bwbroker.simulation.scenario;
 
 import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.proto.BorderMessage;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.Reservation;
@@ -13,12 +14,14 @@ import io.bwbroker.simulation.check.RecoveryChecker;
 import io.bwbroker.simulation.federation.AbstractGroup;
 import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
 import io.bwbroker.simulation.federation.Conditions;
+import io.bwbroker.simulation.federation.Envelope;
 import io.bwbroker.simulation.federation.Federation;
 import io.bwbroker.simulation.federation.FederationSpec;
 import io.bwbroker.simulation.federation.ReplicationGroup;
 import io.bwbroker.simulation.federation.ReplicationGroup.Disk;
 import io.bwbroker.simulation.federation.SimulatedDomain;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -123,6 +126,32 @@ final class RollbackScenario {
     /** Replaces the earlier choice of signals to drop. */
     void dropSignals(String from, String to, Signal.Type type) {
         federation.getNetwork().setInterceptor(envelope -> envelope.matches(from, to, type));
+    }
+
+    /** Makes the neighbours of {@code domainId} look like those of a release that keeps no deposits, and restarts it. */
+    void disableDeposits(String domainId) {
+        rewriteBorderMessages(message -> {
+            if (message.hasEvidence()) {
+                message.getEvidenceBuilder().clearLastDeposit();
+            }
+        });
+        runForMs(100);
+        stop(domainId);
+        start(domainId);
+        runForMs(1_000);
+    }
+
+    void rewriteBorderMessages(Consumer<BorderMessage.Builder> editor) {
+        federation.getNetwork().setBorderRewriter(envelope -> {
+            BorderMessage.Builder message = envelope.parseBorderMessage().toBuilder();
+            editor.accept(message);
+            return new Envelope(
+                    envelope.from(),
+                    envelope.to(),
+                    envelope.signal().toBuilder()
+                            .setBorderMessage(message.build().toByteString())
+                            .build());
+        });
     }
 
     void deliverAllSignals() {

@@ -3,6 +3,7 @@ package io.bwbroker.core.model.feed;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Extension;
 import io.bwbroker.proto.Feed;
@@ -68,7 +69,44 @@ public final class FeedEditor {
     /** Adds or updates {@code reservation} without an effect on the intent. */
     public FeedEditor putReservation(Reservation reservation) {
         reservationsById.put(reservation.getRequestId(), reservation);
+        if (reservation.getRequestId().equals(feed.getFeedId())) {
+            feed.clearLacksFirst();
+        }
+        if (reservation.getRequestId().equals(feed.getLabelledRequestId())) {
+            // A recovery has returned the settings before this reservation.
+            feed.clearLabelledRequestId()
+                    .putAllLabels(Requests.getEffective(reservation).getLabelsMap());
+        }
         return this;
+    }
+
+    /** Undoes the effect on the settings of a change that {@code deposited} already includes. */
+    public void restoreSettings(Feed deposited) {
+        FeedSettings.copySettings(deposited, feed);
+        intent.clear().mergeFrom(deposited.getIntent());
+        List.copyOf(reservationsById.values()).forEach(this::putReservation);
+    }
+
+    /** A recovery has returned {@code first}, which starts the feed, after the feed's row. {@code isDerived} means that the row has the values of another reservation. */
+    public void addFirst(Reservation first, boolean isDerived) {
+        List<Reservation> others = getState().listBooked();
+        putReservation(first);
+        feed.setReleased(false);
+        if (!isDerived) {
+            return;
+        }
+        Feed before = getState().feed();
+        restoreSettings(FeedState.deriveFrom(first).feed());
+        feed.setChangedBy(before.getChangedBy())
+                .setChangedMs(before.getChangedMs())
+                .setDeleted(before.getDeleted());
+        if (before.getRecoveredIntentMs() > 0
+                || before.getReducedIntentMs() > 0
+                || others.stream().anyMatch(Reservations::isPrimary)) {
+            intent.clear().mergeFrom(before.getIntent());
+        } else {
+            others.forEach(backup -> addBackup(backup, backup));
+        }
     }
 
     /** Adds the confirmed {@code member}, which replaces {@code old}. A customer's own extension, replacement or backup also says what the feed is to be. */
@@ -349,7 +387,7 @@ public final class FeedEditor {
     private void replaceLabels(Map<String, String> labels) {
         Map<String, String> kept =
                 selectReserved(labels).isEmpty() ? new TreeMap<>(selectReserved(feed.getLabelsMap())) : Map.of();
-        feed.clearLabels().putAllLabels(labels).putAllLabels(kept);
+        feed.clearLabelledRequestId().clearLabels().putAllLabels(labels).putAllLabels(kept);
     }
 
     private static Map<String, String> selectReserved(Map<String, String> labels) {

@@ -77,15 +77,35 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
         if (feed == null) {
             return null;
         }
+        if (feed.getLacksFirst()) {
+            Reservation first = reader.findRow(StoreKeys.createReservationKey(customer, feedId), Reservation.parser());
+            if (first != null && first.getFeedId().isEmpty() && Reservations.wasConfirmed(first)) {
+                // The customer has repeated the lost request.
+                if (feed.getRequestIdsCount() == 0 && feed.getSettledMicros() == 0) {
+                    return deriveFrom(first);
+                }
+                feed = feed.toBuilder()
+                        .clearLacksFirst()
+                        .clearReleased()
+                        .clearDeleted()
+                        .addRequestIds(feedId)
+                        .build();
+            }
+        }
+        return expandRow(reader, feed);
+    }
+
+    private static FeedState expandRow(RowReader reader, Feed feed) {
+        String customer = feed.getCustomer();
         List<Reservation> members = feed.getRequestIdsList().stream()
                 .map(id -> reader.findRow(StoreKeys.createReservationKey(customer, id), Reservation.parser()))
                 .filter(Objects::nonNull)
                 .toList();
-        Feed.Builder expanded = feed.toBuilder().clearLabelledRequestId();
+        Feed.Builder expanded = feed.toBuilder();
         members.stream()
                 .filter(member -> member.getRequestId().equals(feed.getLabelledRequestId()))
-                .forEach(member ->
-                        expanded.putAllLabels(Requests.getEffective(member).getLabelsMap()));
+                .forEach(member -> expanded.clearLabelledRequestId()
+                        .putAllLabels(Requests.getEffective(member).getLabelsMap()));
         return new FeedState(expanded.build(), members);
     }
 
@@ -110,6 +130,7 @@ public record FeedState(Feed feed, List<Reservation> reservations) {
                         .setEndS(reservation.getEndS()))
                 .putAllLabels(request.getLabelsMap())
                 .addRequestIds(reservation.getRequestId())
+                .setLacksFirst(!reservation.getFeedId().isEmpty())
                 .setCreatedMs(reservation.getArrivalMs())
                 .setChangedBy(reservation.getRequestId())
                 .setReleased(reservation.getReleasedAtS() > 0 && !Reservations.isSettled(reservation));

@@ -1,5 +1,6 @@
 package io.bwbroker.core.model.store;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.proto.FeedTreeNode;
@@ -87,6 +88,10 @@ public final class StoreKeys {
         DOCUMENT('u'),
         /** {@code Overlap} by the seqs of its allocation and its hold, while both exist. */
         OVERLAP('v'),
+        /** {@code DepositedRow} by its key. */
+        DEPOSITED_ROW('Q'),
+        /** {@code DepositChunk} by neighbour and ID, and each neighbour's last one. This domain's own have the empty neighbour. */
+        DEPOSIT_CHUNK('R'),
         /** {@code DeferredRecord} by its key. */
         DEFERRED_RECORD('X'),
         /** One {@code Epochs}. */
@@ -183,6 +188,16 @@ public final class StoreKeys {
         return Table.FEED_WATCH
                 .createKey(watch.getStartS())
                 .concat(createFeedKey(watch.getCustomer(), watch.getFeedId()));
+    }
+
+    /** {@code chunkId} must not be negative. */
+    public static ByteString createDepositKey(String neighbourId, long chunkId) {
+        return Table.DEPOSIT_CHUNK.createKey(
+                ByteString.copyFromUtf8(neighbourId + '\0').concat(ByteString.copyFrom(Longs.toByteArray(chunkId))));
+    }
+
+    public static ByteString createLastDepositKey(String neighbourId) {
+        return Table.DEPOSIT_CHUNK.createKey(ByteString.copyFromUtf8(neighbourId));
     }
 
     public static ByteString createGroupKey(String customer, String groupId) {

@@ -1,0 +1,49 @@
+"""What only one domain knows survives its restore, because its neighbours keep its deposits."""
+
+from acceptance.api import Response
+from acceptance.cluster import start_processes
+from acceptance.operator_calls import call_operator, declare_outage, withdraw_outage
+from acceptance.test_data_loss import DataLossTestCase
+from acceptance.times import wait_until
+from acceptance.topology import Json
+
+
+class DepositTest(DataLossTestCase):
+    def call_origin(self, method: str, path: str, body: Json | None = None) -> Response:
+        return self.origin.send_request(method, f"/v1/{path}", self.token, body)
+
+    def test_restore_changes_no_outcome_feed_or_outage(self) -> None:
+        local = self.create_body(destination="small-a")
+        members = [local | {"request_id": "local"}, self.create_body(request_id="remote")]
+        releases = [{"feed_id": feed_id, "release": True} for feed_id in ("old", "late")]
+        calls: list[tuple[str, Json, int]] = [
+            ("groups/match", {"reservations": members}, 201),
+            ("feeds/remote/revisions/uhd", {"mbps": 90_000}, 409),
+            ("feeds/remote/revisions/first", {"labels": {"camera": "1"}}, 201),
+            ("feeds/remote/revisions/second", {"labels": {"camera": "2"}, "extend_s": 600}, 201),
+            ("groups/cancel", {"revisions": releases}, 201),
+        ]
+        self.assertEqual(self.put_until_final("old").status, 201)
+        self.assertEqual(self.put_until_final("late", destination="site-d").status, 201)
+        works, _ = declare_outage(self.cluster, "works", "small-a", self.start_s, self.start_s + 60)
+
+        with self.restore_afterwards("a"):
+            withdraw_outage(self.cluster, "works", works)
+            _, cut = declare_outage(self.cluster, "cut", "small-a", self.start_s - 600, self.start_s)
+            (absent,) = self.cluster.list_nodes("d")
+            absent.kill_process()
+            for path, body, expected_status in calls:
+                self.assertEqual(self.call_origin("PUT", path, body).status, expected_status, path)
+            expected_feeds = [self.call_origin("GET", f"feeds/{feed_id}").body for feed_id in ("local", "remote")]
+        start_processes([absent])
+        self.wait_for_state("a", "awaiting_resume")
+        self.run_carrier_command("a", "resume")
+
+        self.assertEqual(self.call_origin("PUT", "reservations/other", local).status, 409)
+        wait_until("d has released the feed", lambda: not self.cluster.domains["d"].read_listing("allocations"))
+        for path, body, expected_status in reversed(calls):
+            self.assertEqual(self.call_origin("PUT", path, body).status, expected_status, path)
+        for feed in expected_feeds:
+            self.assertEqual(self.call_origin("GET", f"feeds/{feed['feed_id']}").body, feed)
+        self.assertEqual(call_operator(self.origin, "GET", "outages/cut").body, cut)
+        self.assertEqual(call_operator(self.origin, "GET", "outages/works").status, 404)

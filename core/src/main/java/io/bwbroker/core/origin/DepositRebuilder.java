@@ -1,0 +1,186 @@
+package io.bwbroker.core.origin;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.Deposits;
+import io.bwbroker.core.model.feed.FeedSettings;
+import io.bwbroker.core.model.feed.FeedState;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.ledger.Requests;
+import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.DepositedRow;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedRecord;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Reservation;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds the refusals, releases, groups and feed settings that this origin has lost, from its deposits. */
+public record DepositRebuilder(Coordinator coordinator) {
+
+    /** A confirmed reservation that is missing gets {@code deposited} later, with the adoption of its commit. */
+    public void adoptReservation(Reservation deposited) {
+        ByteString key = Reservations.createKey(deposited);
+        Reservation stored = coordinator.getLog().findReservation(key);
+        if (stored == null || stored.getPhase() == Reservation.Phase.UNDECIDED) {
+            if (deposited.getPhase() == Reservation.Phase.REFUSED && coordinator.findOperation(key) == null) {
+                appendRecord(LogRecord.newBuilder().setReservation(deposited));
+            }
+        } else if (stored.getAttempt().equals(deposited.getAttempt())) {
+            Reservation updated = addDepositedFields(stored, deposited);
+            if (!updated.equals(stored)) {
+                appendRecord(LogRecord.newBuilder().addRelatedReservations(updated));
+            }
+            beginDepositedRelease(key);
+        } else {
+            coordinator
+                    .getEnvironment()
+                    .logEvent(
+                            "request_id_reused",
+                            Identifiers.createReservationId(
+                                    coordinator.getState().getDomainId(), stored.getCustomer(), stored.getRequestId()),
+                            "a deposit has phase=" + deposited.getPhase() + ", and the later outcome stands");
+        }
+    }
+
+    /** Stores the reservation with {@code key} as {@code RELEASING} if it was released, and the signal has reached nobody. */
+    public void beginDepositedRelease(ByteString key) {
+        Reservation stored = coordinator.getLog().findReservation(key);
+        if (stored == null || !Reservations.isUnreleased(stored) || coordinator.findOperation(key) != null) {
+            return;
+        }
+        Reservation.Builder releasing = findRelease(stored);
+        if (releasing == null) {
+            return;
+        }
+        LogRecord.Builder record = coordinator.getFeeds().createRecord(releasing.build(), Feed.getDefaultInstance());
+        // One deposit can release a page of a large feed.
+        if (record.getFeed().getEventsCount() == 0
+                && record.getFeed()
+                        .getFeed()
+                        .equals(coordinator.getFeeds().findRow(stored.getCustomer(), Reservations.getFeedId(stored)))) {
+            record.clearFeed();
+        }
+        appendRecord(record);
+    }
+
+    private Reservation.@Nullable Builder findRelease(Reservation stored) {
+        Feeds feeds = coordinator.getFeeds();
+        Reservation deposited = feeds.findDeposited(stored);
+        if (deposited == null || Reservations.isUnreleased(deposited)) {
+            // After a forced resume, the customer may have released the feed without this reservation.
+            Feed feed = coordinator.getState().getHeaderView().getRecovery().getSuspended()
+                    ? null
+                    : feeds.findRow(stored.getCustomer(), Reservations.getFeedId(stored));
+            return feed != null && feed.getDeleted()
+                    ? Release.begin(coordinator.getLog(), stored, feeds.getNowS())
+                    : null;
+        }
+        if (!deposited.getReplacedBy().isEmpty()) {
+            // The adoption of the replacement releases it.
+            return null;
+        }
+        Reservation.Builder releasing =
+                deposited.toBuilder().setRequest(stored.getRequest()).setPhase(Reservation.Phase.RELEASING);
+        return stored.hasIntent() ? releasing.setIntent(stored.getIntent()) : releasing;
+    }
+
+    /** The reservations of the feed may return before or after {@code deposited}. */
+    public void adoptSettings(FeedRecord deposited) {
+        Feeds feeds = coordinator.getFeeds();
+        Feed settings = deposited.getFeed();
+        Reservation first = feeds.findReservation(settings.getCustomer(), settings.getFeedId());
+        FeedState stored = first != null && (Reservations.wasConfirmed(first) || Reservations.isCommitting(first))
+                ? feeds.getFeed(first)
+                : FeedState.findStored(coordinator.getLog()::find, settings.getCustomer(), settings.getFeedId());
+        Feed before = stored == null ? Feed.newBuilder().setLacksFirst(true).build() : stored.feed();
+        Feed.Builder row = FeedSettings.copySettings(settings, before.toBuilder())
+                .clearSettingsDigest()
+                .setReleased((settings.getReleased() || before.getReleased())
+                        && (stored == null || stored.listBooked().isEmpty()))
+                .setRecoveredIntentMs(Math.max(before.getRecoveredIntentMs(), settings.getChangedMs()));
+        if (before.getChangedMs() > settings.getChangedMs()) {
+            if (before.getChangedMs() > coordinator.getState().getHeaderView().getIncarnation()
+                    && before.getSettingsDigest() != 0) {
+                // The customer has changed the feed since a forced resume.
+                return;
+            }
+            // A receipt has returned a later change.
+            row.setIntent(before.getIntent())
+                    .setChangedBy(before.getChangedBy())
+                    .setChangedMs(before.getChangedMs())
+                    .setDeleted(before.getDeleted() || settings.getDeleted());
+        }
+        Reservation labelled = feeds.findReservation(settings.getCustomer(), settings.getLabelledRequestId());
+        if (labelled != null
+                && Deposits.hasOutcome(labelled)
+                && !row.getRequestIdsList().contains(labelled.getRequestId())) {
+            row.clearLabelledRequestId()
+                    .putAllLabels(Requests.getEffective(labelled).getLabelsMap());
+        }
+        appendRecord(LogRecord.newBuilder().setFeed(deposited.toBuilder().setFeed(row)));
+    }
+
+    /** Stores the group with {@code key} once deposits have the outcome of its members. Its changes are part of the deposited settings. */
+    public void adoptGroup(ByteString key) {
+        LeaderLog log = coordinator.getLog();
+        Group stored = log.findGroup(key);
+        DepositedRow row = Deposits.getRow(log::find, key);
+        Group group = row.hasGroup() ? row.getGroup() : stored;
+        if (group == null
+                || (stored != null && !isSameCall(stored, group))
+                || !group.getRequestIdsList().stream().allMatch(id -> Deposits.hasOutcome(getDeposited(group, id)))) {
+            return;
+        }
+        Group.Builder adopted = group.toBuilder();
+        if (stored != null) {
+            adopted.clearDecidedSequences().addAllDecidedSequences(stored.getDecidedSequencesList());
+        }
+        adopted.getChangesBuilderList().forEach(change -> change.setSuperseded(true));
+        if (!adopted.build().equals(stored)) {
+            appendRecord(LogRecord.newBuilder().setGroup(adopted));
+        }
+    }
+
+    /** Returns {@code rebuilt} with the fields of {@code deposited} that no receipt has. */
+    static Reservation addDepositedFields(Reservation rebuilt, Reservation deposited) {
+        Reservation.Builder result =
+                rebuilt.toBuilder().clearEarlierRefusals().addAllEarlierRefusals(deposited.getEarlierRefusalsList());
+        copyLists(deposited, result);
+        if (deposited.hasEffectiveRequest()) {
+            result.setEffectiveRequest(deposited.getEffectiveRequest());
+        }
+        return result.build();
+    }
+
+    /** These lists depend on what the feed had at the time, and a recovery returns its reservations in another order. */
+    static void copyLists(Reservation deposited, Reservation.Builder rebuilt) {
+        rebuilt.clearLeftBehind().addAllLeftBehind(deposited.getLeftBehindList());
+        if (!Reservations.isUnreleased(deposited)) {
+            rebuilt.clearExtensions()
+                    .addAllExtensions(deposited.getExtensionsList())
+                    .clearBackups()
+                    .addAllBackups(deposited.getBackupsList());
+        }
+    }
+
+    /** After a forced resume, the ID of a lost group may have been used again. */
+    private static boolean isSameCall(Group stored, Group deposited) {
+        return stored.getDigest().equals(deposited.getDigest())
+                && stored.getRequestIdsList().stream()
+                        .allMatch(id ->
+                                id.isEmpty() || deposited.getRequestIdsList().contains(id));
+    }
+
+    private Reservation getDeposited(Group group, String requestId) {
+        return Deposits.getRow(
+                        coordinator.getLog()::find, StoreKeys.createReservationKey(group.getCustomer(), requestId))
+                .getReservation();
+    }
+
+    private void appendRecord(LogRecord.Builder record) {
+        coordinator.getLog().append(record.setSkipsDeposit(true));
+    }
+}

@@ -1,0 +1,219 @@
+package io.bwbroker.core.recovery;
+
+import com.google.protobuf.ByteString;
+import io.bwbroker.core.admission.LocalAttempt;
+import io.bwbroker.core.api.InvalidInputException;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.feed.Deposits;
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.core.model.store.StoreKeys;
+import io.bwbroker.core.model.store.StoreKeys.Table;
+import io.bwbroker.core.origin.DepositRebuilder;
+import io.bwbroker.core.signalling.ReceiptSealer;
+import io.bwbroker.core.signalling.ReservationReceipts;
+import io.bwbroker.core.state.ConfigChanges;
+import io.bwbroker.core.state.DomainState;
+import io.bwbroker.core.state.LeaderLog;
+import io.bwbroker.proto.AttemptRecord;
+import io.bwbroker.proto.BorderRecord;
+import io.bwbroker.proto.CommitReceipt;
+import io.bwbroker.proto.ConfigChangeEntry;
+import io.bwbroker.proto.Deposit;
+import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.DepositChunkRecord;
+import io.bwbroker.proto.DepositedRow;
+import io.bwbroker.proto.FeedRecord;
+import io.bwbroker.proto.Group;
+import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.LogCounters;
+import io.bwbroker.proto.LogRecord;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.ReleaseReceipt;
+import io.bwbroker.proto.Reservation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the deposits that a scan returns. Each value is first stored as a {@code DepositedRow}, unless a later deposit has set that row,
+ * so the order of arrival does not matter. The adoption of a neighbour's record reads those rows too.
+ */
+record DepositAdopter(
+        DomainState state,
+        LeaderLog log,
+        ConfigChanges configChanges,
+        ReceiptSealer sealer,
+        DepositRebuilder rebuilder) {
+
+    /** Returns a position that this domain's history lacks if it has signed {@code last} and lost it, and otherwise the empty one. */
+    LogCounters findLostPosition(DepositChunk last) {
+        return sealer.hasSignedDeposit(last) && findChunk(last.getId()) == null
+                ? LogCounters.newBuilder()
+                        .setEpoch(Deposits.getEpoch(last.getId()))
+                        .setRecordCount(Long.MAX_VALUE)
+                        .build()
+                : LogCounters.getDefaultInstance();
+    }
+
+    /** Returns false unless this domain has sealed {@code sealed}. {@code recordAdopter} receives the attempts within this domain. */
+    boolean adoptChunk(DepositChunk sealed, Consumer<BorderRecord> recordAdopter) {
+        if (findChunk(sealed.getId()) != null) {
+            return true;
+        }
+        DepositChunk chunk = sealer.openDeposit(sealed);
+        if (chunk == null) {
+            return false;
+        }
+        Deposit deposit = assembleDeposit(chunk);
+        if (deposit != null) {
+            applyDeposit(chunk.getFirstId(), deposit, recordAdopter);
+        }
+        // Last, so that a new leader applies the deposit again if a failover loses a part of its records.
+        log.append(LogRecord.newBuilder()
+                .setDepositChunk(DepositChunkRecord.newBuilder().setChunk(chunk)));
+        return true;
+    }
+
+    /** Returns null unless all other chunks of the deposit of {@code added} are stored. */
+    private @Nullable Deposit assembleDeposit(DepositChunk added) {
+        ByteString content = ByteString.EMPTY;
+        for (long id = added.getFirstId() + added.getChunkCount() - 1; id >= added.getFirstId(); id--) {
+            DepositChunk chunk = id == added.getId() ? added : findChunk(id);
+            if (chunk == null) {
+                return null;
+            }
+            content = chunk.getContent().concat(content);
+        }
+        return RecordCodec.parseMessage(Deposit.parser(), content);
+    }
+
+    private void applyDeposit(long id, Deposit deposit, Consumer<BorderRecord> recordAdopter) {
+        deposit.getOutageChangesList().forEach(change -> adoptOutage(id, change));
+        Set<ByteString> reservationKeys = new LinkedHashSet<>();
+        Set<ByteString> groupKeys = new LinkedHashSet<>();
+        for (Group group : deposit.getGroupsList()) {
+            ByteString key = StoreKeys.createGroupKey(group.getCustomer(), group.getGroupId());
+            updateRow(id, key, row -> row.setGroup(group));
+            groupKeys.add(key);
+        }
+        for (AttemptRecord attemptRecord : deposit.getAttemptRecordsList()) {
+            LocalAttempt local =
+                    LocalAttempt.parseStored(attemptRecord.getHold().getAttempt(), state.getDomainId());
+            updateRow(id, local.getAttemptRecordKey(), row -> row.setAttemptRecord(attemptRecord));
+            reservationKeys.add(StoreKeys.createReservationKey(
+                    local.attempt().getCustomer(), local.attempt().getRequestId()));
+        }
+        for (Reservation reservation : deposit.getReservationsList()) {
+            ByteString key = Reservations.createKey(reservation);
+            if (updateRow(id, key, row -> row.setReservation(reservation))) {
+                rebuilder.adoptReservation(reservation);
+                reservationKeys.add(key);
+            }
+            if (!reservation.getGroupId().isEmpty()) {
+                groupKeys.add(StoreKeys.createGroupKey(reservation.getCustomer(), reservation.getGroupId()));
+            }
+        }
+        for (FeedRecord feed : deposit.getFeedsList()) {
+            if (updateRow(
+                    id,
+                    StoreKeys.createFeedKey(
+                            feed.getFeed().getCustomer(), feed.getFeed().getFeedId()),
+                    row -> row)) {
+                rebuilder.adoptSettings(feed);
+            }
+        }
+        groupKeys.forEach(rebuilder::adoptGroup);
+        for (ByteString key : reservationKeys) {
+            BorderRecord record =
+                    createLocalRecord(Deposits.getRow(log::find, key).getReservation());
+            if (record != null) {
+                recordAdopter.accept(record);
+            }
+        }
+    }
+
+    /** Returns false, and changes nothing, if a deposit after {@code id} has set the row. */
+    private boolean updateRow(long id, ByteString key, UnaryOperator<DepositedRow.Builder> setValue) {
+        boolean isLatest = Deposits.getRow(log::find, key).getDepositId() <= id;
+        if (isLatest) {
+            log.append(LogRecord.newBuilder()
+                    .setDepositedRow(
+                            setValue.apply(DepositedRow.newBuilder().setKey(key).setDepositId(id))));
+        }
+        return isLatest;
+    }
+
+    /** Returns the record that a neighbour would have of {@code deposited}, or null unless that lies within this domain. */
+    private @Nullable BorderRecord createLocalRecord(Reservation deposited) {
+        ByteString attempt = deposited.getAttempt();
+        if (attempt.isEmpty() || deposited.getPathCount() > 0) {
+            return null;
+        }
+        DepositedRow row = Deposits.getRow(log::find, Table.ATTEMPT_RECORD.createKey(attempt));
+        if (!row.hasAttemptRecord()) {
+            return null;
+        }
+        AttemptRecord attemptRecord = row.getAttemptRecord();
+        Hold hold = attemptRecord.getHold();
+        CommitReceipt.Builder receipt = CommitReceipt.newBuilder()
+                .setOffer(hold.getOffer())
+                .setReservation(ReservationReceipts.reduce(deposited.toBuilder()
+                        .clearReleasedAtS()
+                        .clearReplacedBy()
+                        .clearReplacementReported()
+                        .clearGroupRelease()
+                        .clearDisruptions()
+                        .build()));
+        if (hold.hasReplacement()) {
+            receipt.setContext(hold.getContext())
+                    .setReplacedCreditMicros(hold.getReplacement().getCreditMicros());
+        }
+        BorderRecord.Builder record = BorderRecord.newBuilder()
+                .setAttempt(attempt)
+                .addCommitReceipts(sealer.sealCommit(attempt, List.of(), receipt.build()));
+        if (attemptRecord.hasReleasedAtS()) {
+            ReleaseReceipt.Builder release = ReleaseReceipt.newBuilder()
+                    .addReleaseTimesS(attemptRecord.getReleasedAtS())
+                    .addAllExtraCreditsMicros(attemptRecord.getExtraCreditsMicrosList())
+                    .addAllDisruptions(attemptRecord.getDisruptionsList())
+                    .setReplacedBy(deposited.getReplacedBy())
+                    .setAbandoned(deposited.getNeverConfirmed());
+            if (deposited.hasGroupRelease()) {
+                release.setGroupRelease(deposited.getGroupRelease());
+            }
+            record.addReleaseReceipts(sealer.sealRelease(attempt, release.build()));
+        }
+        return record.build();
+    }
+
+    private void adoptOutage(long id, ConfigChangeEntry entry) {
+        Outage outage = entry.getChange().getPutOutage();
+        // The operator may have declared the outage again before this deposit has returned.
+        boolean isCurrent = state.getConfig().getMessage().getOutagesList().stream()
+                .noneMatch(other -> other.equals(outage)
+                        || (!outage.hasWithdrawnAtS()
+                                && other.getId().equals(outage.getId())
+                                && other.getSerial() > outage.getSerial()));
+        if (updateRow(id, Table.CONFIG_CHANGE.createKey(outage.getSerial()), row -> row.setOutage(outage))
+                && isCurrent) {
+            try {
+                configChanges.append(entry.getActor(), entry.getChange(), /* skipsDeposit= */ true);
+            } catch (InvalidInputException e) {
+                configChanges
+                        .environment()
+                        .logEvent(
+                                "configuration_lost",
+                                "",
+                                "declare the outage " + outage.getId() + " of link=" + outage.getLink() + " again: "
+                                        + e.getMessage());
+            }
+        }
+    }
+
+    private @Nullable DepositChunk findChunk(long id) {
+        return log.find(StoreKeys.createDepositKey("", id), DepositChunk.parser());
+    }
+}

@@ -1,0 +1,417 @@
+package io.bwbroker.simulation.scenario;
+
+import static io.bwbroker.simulation.check.CheckedClient.CUSTOMER;
+import static io.bwbroker.simulation.scenario.DepositScenario.LOCAL_SITE;
+import static io.bwbroker.simulation.scenario.DepositScenario.createLabelRevision;
+import static io.bwbroker.simulation.scenario.DepositScenario.createRequest;
+import static io.bwbroker.simulation.scenario.FeedScenario.START_S;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.api.RecoveryReport;
+import io.bwbroker.core.api.Reply;
+import io.bwbroker.core.model.feed.FeedSettings;
+import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.ConfigChange;
+import io.bwbroker.proto.DepositChunk;
+import io.bwbroker.proto.Event;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
+import io.bwbroker.proto.FeedRevision;
+import io.bwbroker.proto.GroupStatus;
+import io.bwbroker.proto.Outage;
+import io.bwbroker.proto.Path;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Reservation.Phase;
+import io.bwbroker.proto.ReservationRequest;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.WriteOffResult;
+import io.bwbroker.simulation.federation.AbstractGroup.Snapshot;
+import io.bwbroker.simulation.federation.FederationSpec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What only one domain knows survives the loss of its disks. */
+class DepositTest {
+    private static final Outage OUTAGE = Outage.newBuilder()
+            .setId("cut")
+            .setLink("a")
+            .setStartS(START_S)
+            .setEndS(START_S + 1_800)
+            .build();
+    private static final FeedRevision RELEASE =
+            FeedRevision.newBuilder().setRelease(true).build();
+
+    private final DepositScenario deposits = new DepositScenario();
+    private final RollbackScenario scenario = deposits.scenario;
+
+    @Test
+    void revisionsThatBoughtNothingKeepTheirOutcomes() {
+        deposits.reserve("feed", createRequest("z", 10_000).setPath(createPath("a")));
+        deposits.reserve("other", createRequest("z", 10_000).setPath(createPath("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        FeedRevision.Builder refused = FeedRevision.newBuilder().setMbps(20_000);
+        deposits.reviseFeed("feed", "uhd", refused);
+        deposits.reviseFeed("feed", "first", createLabelRevision("1"));
+        deposits.reviseFeed("feed", "second", createLabelRevision("2"));
+        deposits.releaseFeed("other");
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.reviseFeed("feed", "uhd", refused)
+                        .getValue()
+                        .getReservations(0)
+                        .getPhase())
+                .isEqualTo(Phase.REFUSED);
+        deposits.reviseFeed("feed", "first", createLabelRevision("1")).getValue();
+        assertThat(deposits.getFeed("feed").feed().getLabelsMap()).isEqualTo(Map.of("camera", "2"));
+    }
+
+    @Test
+    void groupKeepsItsMemberWithinTheOrigin() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        GroupStatus expected = deposits.reserveGroup(
+                        "match",
+                        Map.of(
+                                "remote",
+                                createRequest("z", 1_000).build(),
+                                "local",
+                                createRequest("d0", 1_000).build()),
+                        Map.of())
+                .getValue();
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.<GroupStatus>callBroker(
+                                "d0", (broker, callback) -> broker.getGroup(CUSTOMER, "match", callback))
+                        .getValue())
+                .isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void replacementWithinTheOriginKeepsItsOutcome() {
+        deposits.reserve("feed", createRequest("z", 1_000));
+        Snapshot backup = scenario.createSnapshot("d0");
+        ReservationRequest.Builder replacement =
+                ReservationRequest.newBuilder().setReplaces("feed").setDestination(LOCAL_SITE);
+        Reservation expected = deposits.reserve("moved", replacement).getValue();
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.reserve("moved", replacement).getValue()).isEqualTo(expected);
+        scenario.finish();
+    }
+
+    @Test
+    void groupKeepsAReleaseThatReachedNoCarrier() {
+        deposits.reserve("old", createRequest("a", 1_000));
+        deposits.reserve("late", createRequest("b", 1_000).clearStartS());
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("b");
+        Map<String, FeedRevision> revisions = Map.of("old", RELEASE, "late", RELEASE);
+        long expectedMicros =
+                deposits.reserveGroup("cancel", Map.of(), revisions).getValue().getCostMicros();
+
+        scenario.restore("d0", backup);
+        scenario.runForMs(5_000);
+        scenario.start("b");
+        scenario.startAndResume("d0");
+
+        assertThat(deposits.getFeed("late").listBooked()).isEmpty();
+        assertThat(deposits.reserveGroup("cancel", Map.of(), revisions)
+                        .getValue()
+                        .getCostMicros())
+                .isEqualTo(expectedMicros);
+        scenario.finish();
+    }
+
+    @Test
+    void feedKeepsItsStartAlthoughItsRerouteReturnsLast() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve(
+                "feed", createRequest("z", 1_000).setPath(createPath("a")).setReroutePercent(100));
+        deposits.reserve(
+                "extra",
+                ReservationRequest.newBuilder().setExtendedRequestId("feed").setDurationS(1_800));
+        declareOutage();
+        scenario.runForMs(3_000);
+        deposits.reserve(
+                "longer", ReservationRequest.newBuilder().setReplaces("extra").setDurationS(2_700));
+        FeedIntent expected = deposits.getFeed("feed").getIntent();
+
+        restoreOriginAndScanLast("b", backup);
+
+        assertThat(deposits.getFeed("feed").getIntent()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void feedKeepsItsValuesAlthoughItsBackupReturnsFirst(boolean hasOldNeighbours) {
+        if (hasOldNeighbours) {
+            scenario.disableDeposits("d0");
+        }
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve(
+                "feed",
+                createRequest("z", 8_000)
+                        .setPath(createPath("a"))
+                        .putLabels("match", "final")
+                        .setMaxPriceMicros(1_000_000_000));
+        deposits.reserve("spare", createRequest("z", 2_000).setDiverseFrom("feed"));
+        Feed expected = FeedSettings.extractSettings(deposits.getFeed("feed").feed());
+
+        scenario.stop("a");
+        restoreOriginWithForce(backup);
+        scenario.start("a");
+        scenario.runForMs(10_000);
+
+        assertThat(FeedSettings.extractSettings(deposits.getFeed("feed").feed()))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void repeatedFirstRequestJoinsItsRecoveredFeed() {
+        scenario.disableDeposits("d0");
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("feed", createRequest("d0", 1_000));
+        deposits.reviseFeed(
+                "feed", "move", FeedRevision.newBuilder().setDestination(FederationSpec.getDestination("z")));
+        deposits.restoreDomain("d0", backup);
+        // The checker would reject the second outcome.
+        deposits.<Reservation>callBroker(
+                "d0",
+                (broker, callback) -> broker.reserve(
+                        CUSTOMER, "feed", createRequest("d0", 1_000).build(), callback));
+
+        deposits.releaseFeed("feed").getValue();
+
+        List<Allocation> allocations = new ArrayList<>();
+        deposits.getHistory("d0").scanAllocations(0, allocations::add);
+        assertThat(allocations).isEmpty();
+    }
+
+    @Test
+    void feedWithAConflictIsUnavailable() {
+        deposits.reserve("feed", createRequest("z", 1_000));
+        scenario.changeConfig("d0", createSourceCapacity(1_000));
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.changeConfig("d0", createSourceCapacity(2_000));
+        deposits.reviseFeed("feed", "protect", FeedRevision.newBuilder().setBackup(true));
+        restoreOriginWithForce(backup);
+
+        assertThat(deposits.releaseFeed("feed").getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.UNAVAILABLE));
+
+        scenario.changeConfig("d0", createSourceCapacity(2_000));
+        scenario.runForMs(3_000);
+        assertThat(deposits.getFeed("feed").listBooked()).hasSize(2);
+    }
+
+    @Test
+    void backupThatReturnsAfterTheReleaseOfItsFeedIsReleased() {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reviseFeed("feed", "protect", FeedRevision.newBuilder().setBackup(true));
+        scenario.stop("b");
+        restoreOriginWithForce(backup);
+        deposits.releaseFeed("feed").getValue();
+
+        scenario.start("b");
+        scenario.finish();
+
+        assertThat(deposits.getFeed("feed").listBooked()).isEmpty();
+    }
+
+    @Test
+    void writtenOffRevisionReplacesNothingAfterARestore() {
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+        deposits.reviseFeed("feed", "protect", FeedRevision.newBuilder().setBackup(true));
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.federation
+                .getNetwork()
+                .setInterceptor(envelope -> envelope.matches("b", "d0", Signal.Type.COMMITTED)
+                        || envelope.matches("d0", "a", Signal.Type.RELEASE));
+        deposits.reviseFeed("feed", "uhd", FeedRevision.newBuilder().setMbps(2_000));
+        scenario.stop("b");
+        deposits.<WriteOffResult>callBroker(
+                "d0", (broker, callback) -> broker.writeOff("operator", "b", "insolvent", callback));
+        scenario.stop("d0");
+        scenario.deliverAllSignals();
+
+        restoreOriginWithForce(backup);
+
+        assertThat(deposits.getFeed("feed").listBooked(""))
+                .extracting(Reservation::getRequestId)
+                .containsExactly("feed");
+    }
+
+    @Test
+    void outageSurvivesTheRestoreOfItsOwner() {
+        Snapshot backup = scenario.createSnapshot("a");
+        Outage expected = declareOutage();
+
+        deposits.restoreDomain("a", backup);
+
+        assertThat(deposits.<Outage>callBroker("a", (broker, callback) -> broker.getOutage("cut", callback))
+                        .getValue())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void withdrawnOutageImpairsNothingAfterARestore() {
+        declareOutage();
+        Snapshot backup = scenario.createSnapshot("a");
+        deposits.<Boolean>callBroker("a", (broker, callback) -> broker.withdrawOutage("operator", "cut", callback));
+        deposits.reserve("feed", createRequest("z", 1_000).setPath(createPath("a")));
+
+        deposits.restoreDomain("a", backup);
+        scenario.runForMs(3_000);
+
+        assertThat(deposits.getHistory("d0").listEvents(CUSTOMER, 0, 10))
+                .extracting(Event::getType)
+                .containsExactly(Event.Type.CONFIRMED);
+    }
+
+    @Test
+    void answerWaitsForOneConnectedNeighbour() {
+        scenario.runForMs(100);
+        deposits.dropDepositsTo("a", "b");
+        assertThat(deposits.reserve("local", createRequest("d0", 1_000)).getReply())
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.kind()).isEqualTo(Reply.Kind.UNAVAILABLE));
+        assertThat(deposits.reserve("remote", createRequest("z", 1_000))
+                        .getValue()
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+
+        deposits.dropDepositsTo("a");
+
+        assertThat(deposits.reserve("local", createRequest("d0", 1_000))
+                        .getValue()
+                        .getPhase())
+                .isEqualTo(Phase.CONFIRMED);
+    }
+
+    @Test
+    void isolatedDomainAnswersAndDepositsLater() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        scenario.stop("a");
+        scenario.stop("b");
+        Reservation expected =
+                deposits.reserve("local", createRequest("d0", 1_000)).getValue();
+        scenario.start("a", "b");
+        scenario.runForMs(1_000);
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.getFeed("local").listBooked()).containsExactly(expected);
+    }
+
+    @Test
+    void restoredNeighboursGetTheDepositsAgain() {
+        Map<String, Snapshot> backups = new LinkedHashMap<>();
+        List.of("a", "b", "d0").forEach(id -> backups.put(id, scenario.createSnapshot(id)));
+        Reservation expected =
+                deposits.reserve("local", createRequest("d0", 1_000)).getValue();
+
+        backups.forEach(deposits::restoreDomain);
+
+        assertThat(deposits.getFeed("local").listBooked()).containsExactly(expected);
+    }
+
+    /** The log position that follows the first request is the last one that the neighbours get. */
+    @Test
+    void lastDepositRevealsARollback() {
+        scenario.runForMs(3_000);
+        deposits.reserve("first", createRequest("d0", 1_000));
+        Snapshot snapshot = scenario.createSnapshot("d0");
+        Reservation expected =
+                deposits.reserve("second", createRequest("d0", 1_000)).getValue();
+
+        scenario.rollBack("d0", snapshot);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+
+        assertThat(deposits.getFeed("second").listBooked()).containsExactly(expected);
+    }
+
+    @Test
+    void depositOfManyChunksReturnsWhole() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        Map<String, ReservationRequest> requests = new TreeMap<>();
+        ReservationRequest.Builder request = createRequest("d0", 10);
+        IntStream.range(0, 16).forEach(index -> request.putLabels("label" + index, "v".repeat(200)));
+        IntStream.range(0, 200).forEach(index -> requests.put("member" + index, request.build()));
+        GroupStatus expected =
+                deposits.reserveGroup("large", requests, Map.of()).getValue();
+
+        deposits.restoreDomain("d0", backup);
+
+        assertThat(deposits.reserveGroup("large", requests, Map.of()).getValue())
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void alteredDepositIsUnverified() {
+        Snapshot backup = scenario.createSnapshot("d0");
+        deposits.reserve("local", createRequest("d0", 1_000));
+        scenario.rewriteBorderMessages(message -> {
+            if (message.getScanPage().getRecordsCount() > 0) {
+                DepositChunk.Builder chunk = message.getScanPageBuilder()
+                        .clearChecksum()
+                        .getRecordsBuilder(0)
+                        .getDepositChunkBuilder();
+                chunk.setId(chunk.getId() + 1);
+            }
+        });
+
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getRecovery("d0").neighbours().values())
+                .containsOnly(RecoveryReport.NeighbourState.UNVERIFIED);
+    }
+
+    private static Path createPath(String transitId) {
+        return Path.newBuilder().addLinks(transitId).addLinks(transitId + "z").build();
+    }
+
+    private static ConfigChange.Builder createSourceCapacity(long capacityMbps) {
+        return ConfigChange.newBuilder()
+                .setSetCapacity(FederationSpec.createCapacity(FederationSpec.getSource("d0"), capacityMbps));
+    }
+
+    private void restoreOriginWithForce(Snapshot backup) {
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+        scenario.runForMs(3_000);
+        scenario.checker.resume("d0", /* force= */ true);
+        scenario.runForMs(3_000);
+    }
+
+    private Outage declareOutage() {
+        return deposits.<Outage>callBroker("a", (broker, callback) -> broker.putOutage("operator", OUTAGE, callback))
+                .getValue();
+    }
+
+    private void restoreOriginAndScanLast(String neighbourId, Snapshot backup) {
+        scenario.stop(neighbourId);
+        scenario.restore("d0", backup);
+        scenario.start("d0");
+        scenario.runForMs(3_000);
+        scenario.start(neighbourId);
+        scenario.runForMs(10_000);
+        scenario.await(scenario.checker.resume("d0", /* force= */ false)).getValue();
+    }
+}
