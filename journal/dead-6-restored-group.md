@@ -10,8 +10,8 @@
 releases nothing until its siblings have returned or every neighbour is scanned.
 
 **Wrong guess.** That wait first applied to the members of revisions too. They were then adopted after later changes of their feed, and `DisruptedRestoreTest` found a wrong intent.
-So they do not wait, and one that returns before its written-off sibling still releases the old reservation.
+So they do not wait. Instead the 410 of each member is part of a [deposit](recovery-16-deposits.md), which a scan returns before its records.
 
 **Cost.** A recovery adopts the replacements of a group later.
 
-**Test.** `WriteOffTest.restoreBooksNoMemberOfAWrittenOffGroup` and `restoreConfirmsNoGroupWithAnAbortedHold`.
+**Test.** `WriteOffTest.restoreBooksNoMemberOfAWrittenOffGroup` and `restoreConfirmsNoGroupWithAnAbortedHold`, and `DepositTest.writtenOffRevisionReplacesNothingAfterARestore`.
