@@ -9,6 +9,7 @@ import io.bwbroker.core.model.codec.AttemptSignal;
 import io.bwbroker.core.model.codec.OfferList;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.names.Identifiers;
+import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptContext;
 import io.bwbroker.proto.Disruption;
@@ -135,7 +136,13 @@ public final class SignalValidator {
         if (offers.size() != expectedCount) {
             return "offerCount=" + offers.size() + " differs from expectedCount=" + expectedCount;
         }
-        return offers.isInRange() ? null : "an offer or its refund_percent is out of range";
+        return offers.isInRange()
+                        && (!offers.hasParts()
+                                || offers.stream()
+                                        .flatMap(offer -> offer.getPartsList().stream())
+                                        .allMatch(PricedParts::isInRange))
+                ? null
+                : "an offer or its refund_percent is out of range";
     }
 
     private static @Nullable String findRefusalProblem(LocalAttempt local, Signal signal) {

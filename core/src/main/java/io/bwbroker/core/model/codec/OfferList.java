@@ -3,7 +3,6 @@ package io.bwbroker.core.model.codec;
 import com.google.common.hash.PrimitiveSink;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.core.api.Limits;
-import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.proto.Offer;
 import io.bwbroker.proto.RefundTier;
 import io.bwbroker.proto.flat.FlatBuffer;
@@ -217,11 +216,7 @@ public final class OfferList extends AbstractList<Offer> {
                 }
             }
         }
-        return !hasParts()
-                || (getByteCount() <= MAX_EXTENDED_BYTES
-                        && stream()
-                                .flatMap(offer -> offer.getPartsList().stream())
-                                .allMatch(PricedParts::isInRange));
+        return !hasParts() || getByteCount() <= MAX_EXTENDED_BYTES;
     }
 
     /** Returns an upper bound of the bytes that {@link #writeMacInput} writes. */
