@@ -115,6 +115,13 @@ public final class FederationClient implements AutoCloseable {
         return origins;
     }
 
+    /** Adds {@code domains}, at which the caller has seen reservations, to {@link #listOrigins}. */
+    public synchronized void addOrigins(Set<String> domains) {
+        listOrigins();
+        probesByDomain.keySet().removeAll(domains);
+        origins = awaitProbes(0);
+    }
+
     /** Gives the domains without a known site a further {@code timeout} to join {@link #listOrigins}. Returns those that have not answered. */
     public synchronized List<String> awaitSilentDomains(Duration timeout) {
         listOrigins();

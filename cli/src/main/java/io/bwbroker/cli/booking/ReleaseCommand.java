@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,11 +79,12 @@ public final class ReleaseCommand extends CustomerCommand {
                 .filter(feed -> !onlyReservation && feed.feedId().equals(requestId))
                 .map(feed -> new Target(origin, requestId, true, feed.reservations()))
                 .filter(target -> !target.parts().isEmpty())
-                .orElseGet(() -> new Target(origin, requestId, false, List.of(fetchPart(origin, requestId))));
+                .orElseGet(
+                        () -> new Target(origin, requestId, false, List.of(fetchPart(federation, origin, requestId))));
     }
 
     /** A revision that delays a feed stretches its extension over the feed's own time, which cancelling the extra time must not release. */
-    private static Reservation fetchPart(BrokerClient origin, String requestId) {
+    private Reservation fetchPart(FederationClient federation, BrokerClient origin, String requestId) {
         List<Reservation> versions = Lookups.streamSuccessors(origin, requestId).toList();
         Reservation named = versions.getFirst();
         Reservation present = versions.getLast();
@@ -97,11 +100,49 @@ public final class ReleaseCommand extends CustomerCommand {
                     "nothing was released, because %s was replaced by %s, which covers more than the extra time: %s to %s. To cancel the extra time, change the feed's end, or use book --sync --overwrite"
                             .formatted(requestId, present.requestId(), present.start(), present.end()));
         }
-        return present;
+        if (!isExtension(named)) {
+            return present;
+        }
+        if (!present.isBooked() && hasMergedExtraTime(federation, named)) {
+            throw new CommandException(
+                    "nothing was released, because a sync has merged %s into the feed's other time. To cancel the extra time, use book --sync --overwrite"
+                            .formatted(requestId));
+        }
+        // Only the origin knows which time of its own replacements is the extra time.
+        return versions.reversed().stream()
+                .filter(version -> !isMadeByOrigin(version))
+                .findFirst()
+                .orElse(named);
+    }
+
+    private static boolean isExtension(Reservation reservation) {
+        return reservation.replaces() == null && !reservation.requestId().equals(reservation.feedId());
+    }
+
+    /** Returns whether {@code version} has the request ID of a reroute or of a revision's reservation. */
+    private static boolean isMadeByOrigin(Reservation version) {
+        return version.requestId().matches("(reroute|revision)-\\d+")
+                || version.requestId().startsWith(version.feedId() + ":");
+    }
+
+    /** Returns whether one reservation carries both the end of the row of {@code extension} and later time. The row may have a new feed. */
+    private boolean hasMergedExtraTime(FederationClient federation, Reservation extension) {
+        String argument = Objects.requireNonNull(id);
+        String suffix = extension.requestId().replaceFirst("^" + Pattern.quote(extension.feedId()), "");
+        if (!"primary".equals(extension.role()) || !suffix.startsWith(":") || !argument.endsWith(suffix)) {
+            return false;
+        }
+        Reference row =
+                createResolver(federation).resolveReference(argument.substring(0, argument.length() - suffix.length()));
+        return federation.getClient(row.origin()).getFeed(row.requestId()).stream()
+                .anyMatch(feed -> RowLabel.parseLabel(feed.labels()).stream()
+                        .anyMatch(label -> Lookups.listBookedParts(feed, false).stream()
+                                .anyMatch(part -> part.start().isBefore(label.end())
+                                        && part.end().isAfter(label.end()))));
     }
 
     private static boolean isExtensionOfDelayedFeed(BrokerClient origin, Reservation named) {
-        if (named.replaces() != null || named.requestId().equals(named.feedId())) {
+        if (!isExtension(named)) {
             return false;
         }
         Instant start = origin.getFeed(named.feedId()).orElseThrow().start();

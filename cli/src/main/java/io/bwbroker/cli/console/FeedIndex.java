@@ -102,6 +102,10 @@ record FeedIndex(SortedMap<String, OriginMonitor> monitorsByOrigin) {
                 originsByFreshness);
     }
 
+    Set<String> listOriginsWithFeeds() {
+        return streamFeeds().map(FeedSummary::origin).collect(Collectors.toSet());
+    }
+
     /** Returns the origins that do not answer and have no known feed with {@code label}. */
     List<String> listUnrelatedStaleOrigins(String label) {
         Set<String> relatedOrigins =

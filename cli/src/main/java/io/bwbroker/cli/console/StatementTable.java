@@ -30,6 +30,7 @@ record StatementTable(
                 false));
         String label = parameters.hasField("label") ? parameters.getText("label") : null;
         List<String> omittedOrigins = label == null ? List.of() : index.listUnrelatedStaleOrigins(label);
+        federation.addOrigins(index.listOriginsWithFeeds());
         statement.addFromOrigins(federation, omittedOrigins, label == null ? null : FeedIndex.createLabelFilter(label));
         StringBuilder csv = new StringBuilder();
         try {

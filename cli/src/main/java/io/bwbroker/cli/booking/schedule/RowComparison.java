@@ -240,6 +240,16 @@ final class RowComparison {
                     Stream.concat(Stream.of(feed), otherFeeds.stream()).toList());
         }
         boolean repairs = needsRepair(feed, target, applied.isEdited(row, ScheduleRow.SERVICE_COLUMNS));
+        if (!repairs
+                && target.backup() != feed.backup()
+                && backupFeed.equals(feed)
+                && !BookedLeg.of(feed, false).findGaps().isEmpty()) {
+            return rejectRow(
+                    row,
+                    Outcome.CHANGED,
+                    "the primary of %s was released elsewhere, and a change of backup would buy it again; use release or --overwrite"
+                            .formatted(feed.feedId()));
+        }
         if (!backupFeed.equals(feed) && row.backup() && target.hasSameService(current) && !repairs) {
             return keepSeparateBackup(row, target.withEndAndBackup(target.end(), false), feed, backupFeed);
         }

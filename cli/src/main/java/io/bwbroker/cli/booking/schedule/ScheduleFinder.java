@@ -92,10 +92,14 @@ final class ScheduleFinder {
         if (sameStemNames.size() == 1) {
             return sameStemNames.getFirst();
         }
-        return Stream.concat(sameStemNames.stream(), names.stream())
-                .distinct()
+        List<String> candidates =
+                Stream.concat(sameStemNames.stream(), names.stream()).distinct().toList();
+        // Files in other directories, and other worksheets, have the same name, so it cannot decide among several
+        // schedules.
+        return candidates.stream()
                 .filter(name -> booked.results().failures().isEmpty()
-                        && booked.fetchDeletedFeeds(name, federation).stream().allMatch(feed -> wasInFile(feed, name)))
+                        && booked.fetchDeletedFeeds(name, federation).stream()
+                                .allMatch(feed -> candidates.size() == 1 && wasInFile(feed, name)))
                 .findFirst()
                 .orElseGet(() -> prefix + computeShortHash(String.join(" ", new TreeSet<>(rowIds))));
     }

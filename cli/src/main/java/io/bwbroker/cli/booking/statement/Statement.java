@@ -94,9 +94,10 @@ public final class Statement {
                     .forEach(feed -> servicesByFeedId.put(feed.feedId(), new Service(feed.start(), feed.labels())));
         }
         origin.list(ReservationFilter.ALL).forEach(reservation -> {
-            Service feed =
-                    servicesByFeedId.getOrDefault(reservation.feedId(), new Service(reservation.start(), Map.of()));
-            Map<String, String> labels = new HashMap<>(reservation.labels());
+            Service feed = servicesByFeedId.getOrDefault(
+                    reservation.feedId(), new Service(reservation.start(), reservation.labels()));
+            // A revision does not replace the labels of a released reservation.
+            Map<String, String> labels = new HashMap<>(reservation.isBooked() ? reservation.labels() : Map.of());
             labels.putAll(feed.labels());
             if (labelFilter == null || labelFilter.test(labels)) {
                 addReservation(reservation, new Service(feed.start(), labels));

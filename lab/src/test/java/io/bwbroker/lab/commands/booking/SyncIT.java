@@ -520,6 +520,70 @@ class SyncIT extends SyncFixture {
         assertThat(runCommand(0, "book " + file + " --group-by match")).contains("256 confirmed");
     }
 
+    @Test
+    void releasesOnlyTheExtraTimeOfALengthenedMatch() throws Exception {
+        runSync(0, "", createRow("lengthened"));
+        runCommand(0, "extend extra lengthened --duration 30m");
+        runSync(0, "", createRow("lengthened", "19:00", "22:00"));
+
+        for (int count = 0; count < 2; count++) {
+            runCommand(0, "release lengthened:extra");
+
+            assertLegs("lengthened", "19:00", "22:00", "primary");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"west-1", "east-1"})
+    void rejectsTheReleaseOfExtraTimeThatAMoveHasMerged(String source) throws Exception {
+        String id = "merged-" + source;
+        runSync(0, "", createRow(id));
+        runCommand(0, "extend extra " + id + " --duration 30m");
+        runSync(0, "", createRow(id, "10:00", "12:00").replace(",west-1,studio", "," + source + ",gallery"));
+
+        assertThat(runCommand(2, "release " + id + ":extra")).contains("nothing was released");
+
+        assertThat(getFeed(id).end()).isEqualTo(getTime("12:30"));
+    }
+
+    @Test
+    void releasesNothingOfAnotherScheduleWithTheSameFileName() throws Exception {
+        for (String name : List.of("left", "right")) {
+            Files.createDirectory(directory.resolve(name));
+            runCommand(0, "book " + writeFile(name + "/fixtures", createRow(name + "-1"), createRow(name + "-2")));
+        }
+
+        for (String name : List.of("left", "right")) {
+            Path file =
+                    writeFile(name + "/fixtures", createRow("left-1"), createRow("right-1"), createRow(name + "-2"));
+            runCommand(0, "book " + file + " --sync --yes");
+
+            assertThat(listFeeds("(left|right)-[12]")).hasSize(4);
+        }
+    }
+
+    @Test
+    void buysNoReleasedPrimaryForAnEditOfTheBackup() throws Exception {
+        runSync(0, "", addBackup(createRow("no-primary")));
+        runCommand(0, "release no-primary --reservation");
+
+        assertThat(runSync(2, "", createRow("no-primary"))).contains("would buy it again");
+
+        assertLegs("no-primary", "19:00", "21:00", "backup");
+    }
+
+    @Test
+    void billsNothingUnderARemovedLabel() throws Exception {
+        String row = createRow("unlabelled");
+        runSync(0, "", addBackup(row).replace(",m1", ",removed-match"));
+        runSync(0, "", row.replace(",m1", ",removed-match"));
+        assertThat(runCommand(0, "statement --group-by match")).contains("removed-match");
+
+        runSync(0, "", row.replace(",m1", ","));
+
+        assertThat(runCommand(0, "statement --group-by match")).doesNotContain("removed-match");
+    }
+
     private void assertLegs(String id, String start, String end, String... roles) {
         assertThat(describeLegs(getFeed(id)))
                 .isEqualTo(List.of(roles).stream()

@@ -126,6 +126,35 @@ abstract class StaleViewScenarios extends ConsoleFixture {
     }
 
     @Test
+    void includesAnOriginThatAddedItsFirstSiteAfterAnEarlierStatement() throws Exception {
+        browser.click("#open-statement");
+        browser.awaitText("#statement-result", "TOTAL");
+        browser.click("#close-statement");
+        try (OperatorClient operator = cluster.createConnection().openOperator("b")) {
+            for (String siteId : List.of("pitch", "truck")) {
+                operator.call("PUT", "/v1/domain/sites/" + siteId, Map.of("capacity_mbps", 10_000));
+            }
+            federation
+                    .getClient("b")
+                    .reserve(
+                            "first",
+                            createRequest("pitch", "truck", 1000)
+                                    .labels(Map.of("match", "first"))
+                                    .build());
+            try {
+                openPanel("match:first");
+                browser.clickButton("#details", "Statement");
+                browser.awaitText("#statement-result", "TOTAL 1.00 EUR");
+            } finally {
+                federation.getClient("b").releaseFeed("first");
+                for (String siteId : List.of("pitch", "truck")) {
+                    operator.call("DELETE", "/v1/domain/sites/" + siteId, null);
+                }
+            }
+        }
+    }
+
+    @Test
     void marksAStatementThatLacksOrigins() throws Exception {
         reserveFeed("partial", createRequest("arena", "studio", 1000).labels(Map.of("match", "partial")));
         browser.openUrl(startConsole(View.CUSTOMER, "s").getSignInUrl());

@@ -3,6 +3,7 @@ package io.bwbroker.node.http.listing;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.ledger.History;
 import io.bwbroker.node.http.ApiCall;
 import io.bwbroker.node.http.transport.ApiLimits;
@@ -13,9 +14,12 @@ import io.bwbroker.proto.Credential;
 import io.bwbroker.raft.storage.ReplicaStore;
 import io.bwbroker.raft.storage.StoreSnapshot;
 import io.netty.channel.EventLoop;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,6 +36,9 @@ public final class Listings {
 
     private static final int CHUNK_BYTES = 64 << 10;
 
+    /** Of one caller. A chunk ends only after a whole document, and a feed's has up to several megabytes. */
+    private static final int MAX_UNSENT_BYTES = 8 << 20;
+
     private record Chunk(byte[] data, boolean last) {}
 
     private final ReplicaStore store;
@@ -39,6 +46,7 @@ public final class Listings {
     private final Executor worker;
     private final ApiLimits limits;
     private final Multiset<String> callers = HashMultiset.create();
+    private final Map<String, EncodingQueue> queuesByCaller = new HashMap<>();
 
     public Listings(ReplicaStore store, EventLoop stateLoop, Executor worker, ApiLimits limits) {
         this.store = store;
@@ -83,19 +91,36 @@ public final class Listings {
         return false;
     }
 
+    /** Encodes the chunks of one caller's listings in turn, while few enough bytes wait for that caller's sockets. */
+    private static final class EncodingQueue {
+        private final Deque<Listing> waiting = new ArrayDeque<>();
+        private long unsentBytes;
+        private boolean busy;
+
+        void encodeNextChunk() {
+            if (!busy && unsentBytes < MAX_UNSENT_BYTES && !waiting.isEmpty()) {
+                busy = true;
+                waiting.remove().startEncoding();
+            }
+        }
+    }
+
     private final class Listing {
+        private final EncodingQueue queue;
         private final ApiCall call;
         private final Exchange exchange;
         private final CharSequence contentType;
         private final ChunkSource source;
         private final @Nullable StoreSnapshot snapshot;
-        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        private final ByteString.Output buffer = ByteString.newOutput();
+        private int unsentBytes;
         private @Nullable JsonGenerator generator;
         private CompletableFuture<Chunk> encoding = CompletableFuture.completedFuture(new Chunk(new byte[0], false));
         private boolean streaming;
 
         Listing(ApiCall call, CharSequence contentType, ChunkSource source, @Nullable StoreSnapshot snapshot) {
             this.call = call;
+            this.queue = queuesByCaller.computeIfAbsent(getCaller(call), _ -> new EncodingQueue());
             this.exchange = call.getExchange();
             this.contentType = source.selectContentType(Objects.toString(exchange.getAccept(), ""), contentType);
             this.source = source;
@@ -116,8 +141,25 @@ public final class Listings {
                 call.respond(Response.createProblem(503, "the listing took over " + limits.listingTimeoutMs() + " ms"));
                 return;
             }
-            encoding = CompletableFuture.supplyAsync(this::encodeChunk, worker);
+            queue.waiting.add(this);
+            setUnsentBytes(0);
+        }
+
+        private void startEncoding() {
+            encoding = CompletableFuture.supplyAsync(this::encodeChunk, worker)
+                    .whenCompleteAsync(
+                            (chunk, _) -> {
+                                queue.busy = false;
+                                setUnsentBytes(chunk == null ? 0 : chunk.data().length);
+                            },
+                            stateLoop);
             call.await(encoding, this::sendChunk);
+        }
+
+        private void setUnsentBytes(int byteCount) {
+            queue.unsentBytes += byteCount - unsentBytes;
+            unsentBytes = byteCount;
+            queue.encodeNextChunk();
         }
 
         /** Runs on a worker thread. */
@@ -128,7 +170,7 @@ public final class Listings {
             try {
                 boolean last = !source.writeChunk(generator, () -> buffer.size() >= CHUNK_BYTES);
                 generator.flush();
-                Chunk chunk = new Chunk(buffer.toByteArray(), last);
+                Chunk chunk = new Chunk(buffer.toByteString().toByteArray(), last);
                 buffer.reset();
                 return chunk;
             } catch (IOException e) {
@@ -160,9 +202,15 @@ public final class Listings {
 
         /** The snapshot stays open until a worker that is reading it has finished. */
         private void close() {
+            if (queue.waiting.remove(this) && !streaming) {
+                call.respond(Response.createProblem(503, "the client closed the call before its listing began"));
+            }
             encoding.whenCompleteAsync(
                     (_, _) -> {
-                        callers.remove(getCaller(call));
+                        setUnsentBytes(0);
+                        if (callers.remove(getCaller(call), 1) == 1) {
+                            queuesByCaller.remove(getCaller(call));
+                        }
                         if (snapshot != null) {
                             snapshot.close();
                         }

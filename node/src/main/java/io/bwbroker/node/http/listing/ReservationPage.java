@@ -5,11 +5,15 @@ import com.google.common.base.Suppliers;
 import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
+import io.bwbroker.core.model.ledger.Requests;
 import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.node.documents.FeedDocuments;
 import io.bwbroker.node.documents.ReservationDocuments;
 import io.bwbroker.node.json.Json;
+import io.bwbroker.proto.Feed;
+import io.bwbroker.proto.FeedIntent;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -156,7 +160,7 @@ public final class ReservationPage implements ChunkSource {
         }
         FeedState feed = feedsById.get(Reservations.getFeedId(reservation));
         if (feed == null) {
-            feed = FeedState.load(history.view()::get, reservation);
+            feed = createOutline(FeedState.load(history.view()::get, reservation));
             if (cachedReservationCount + feed.reservations().size() > MAX_CACHED_RESERVATION_COUNT) {
                 feedsById.clear();
                 cachedReservationCount = 0;
@@ -165,5 +169,28 @@ public final class ReservationPage implements ChunkSource {
             cachedReservationCount += feed.reservations().size();
         }
         return feed.addLists(reservation);
+    }
+
+    /** Keeps only what {@link FeedState#addLists} reads, because every open listing retains its cache. */
+    private static FeedState createOutline(FeedState feed) {
+        return new FeedState(
+                Feed.newBuilder()
+                        .setIntent(
+                                FeedIntent.newBuilder().setEndS(feed.getIntent().getEndS()))
+                        .build(),
+                feed.reservations().stream()
+                        .filter(Reservations::isUnreleased)
+                        .map(part -> Reservation.newBuilder()
+                                .setRequestId(part.getRequestId())
+                                .setPhase(part.getPhase())
+                                .setLegId(part.getLegId())
+                                .setStartS(part.getStartS())
+                                .setEndS(part.getEndS())
+                                .setRequest(ReservationRequest.newBuilder()
+                                        .setExtendedRequestId(part.getRequest().getExtendedRequestId())
+                                        .setDiverseFrom(
+                                                Requests.getEffective(part).getDiverseFrom()))
+                                .build())
+                        .toList());
     }
 }

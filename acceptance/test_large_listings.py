@@ -1,0 +1,31 @@
+"""Many listings of a feed of the largest size."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from acceptance.case import ClusterTestCase
+from acceptance.topologies import create_domain, create_link, create_topology
+
+CALL_COUNT = 60
+LABELS = {f"{index:02}" + "n" * 60: "v" * 256 for index in range(16)}
+
+
+class LargeListingTest(ClusterTestCase):
+    topology = create_topology(
+        [create_domain(name, 1, 1001, 333_337) for name in "az"],
+        [create_link(link_id, "a", "z", "a", 20_000) for link_id in ("first", "second")],
+    )
+    default_sites = ("site-a", "site-z")
+
+    def test_parallel_listings_are_answered(self):
+        feed_id = self.assert_confirmed(mbps=1, labels=LABELS)["request_id"]
+        for batch in range(4):
+            backups = {f"b-{batch}-{index}": self.create_body(mbps=1, diverse_from=feed_id) for index in range(255)}
+            self.assert_status(self.origin.put_group_until_final(f"backups-{batch}", backups), 201)
+
+        def read_status(path):
+            return self.origin.send_once("GET", path, self.token, timeout_s=120).status
+
+        with ThreadPoolExecutor(CALL_COUNT) as executor:
+            for path in ("/v1/reservations", "/v1/feeds"):
+                statuses = set(executor.map(read_status, [path] * CALL_COUNT))
+                self.assertEqual(statuses - {429}, {200})
