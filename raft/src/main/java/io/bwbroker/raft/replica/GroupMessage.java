@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The body of a message between members. {@link MessageCodec} encodes it. */
@@ -16,6 +17,9 @@ sealed interface GroupMessage {
 
     /** The last entry that the sender knows to be committed, with {@link TermHistory#findTermChecksum} of its term. */
     record CommitReport(LogPosition position, long termChecksum) implements GroupMessage {}
+
+    /** The sender's estimate of each member's Unix time, or {@link Long#MIN_VALUE} where it has none. */
+    record ClockReport(List<Long> timesMs) implements GroupMessage {}
 
     /** A request of the Raft library. */
     record Request(int correlationId, ApiMessage data) implements GroupMessage {}

@@ -1,6 +1,7 @@
 package io.bwbroker.raft.replica;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Estimates the members' wall clocks from the last reading that each one sent. */
@@ -27,6 +28,21 @@ final class MajorityClock {
 
     void recordTime(int memberIndex, long wallClockMs) {
         offsetsMs[memberIndex] = wallClockMs - clock.getElapsedMs();
+    }
+
+    List<Long> listTimesMs() {
+        return Arrays.stream(offsetsMs)
+                .mapToObj(offsetMs -> offsetMs == UNKNOWN ? UNKNOWN : offsetMs + clock.getElapsedMs())
+                .toList();
+    }
+
+    /** Takes another member's {@link #listTimesMs}, so that the clock of a member that is down still counts after a restart of this one. */
+    void addUnknownTimes(List<Long> timesMs) {
+        for (int index = 0; index < Math.min(offsetsMs.length, timesMs.size()); index++) {
+            if (offsetsMs[index] == UNKNOWN && timesMs.get(index) != UNKNOWN) {
+                recordTime(index, timesMs.get(index));
+            }
+        }
     }
 
     /** See {@link Replica#getMajorityTimeMs}. */

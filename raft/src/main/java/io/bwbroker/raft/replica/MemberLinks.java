@@ -1,5 +1,6 @@
 package io.bwbroker.raft.replica;
 
+import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import java.nio.ByteBuffer;
@@ -19,6 +20,8 @@ final class MemberLinks implements GroupTransport.Listener {
         void handleMessage(int senderIndex, MessageHeader header, GroupMessage message);
 
         CommitReport createCommitReport();
+
+        ClockReport createClockReport();
 
         void handlePartialMessage(int senderIndex);
 
@@ -89,6 +92,7 @@ final class MemberLinks implements GroupTransport.Listener {
             links[memberIndex].connected = true;
             resetSilenceDeadline(links[memberIndex]);
             sendCommitReport(memberIndex);
+            sendMessage(memberIndex, handler.createClockReport());
         });
     }
 

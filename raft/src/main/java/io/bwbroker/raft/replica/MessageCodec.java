@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -17,6 +18,7 @@ import io.bwbroker.raft.replica.GroupMessage.TransferProgress;
 import io.bwbroker.raft.storage.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchSnapshotResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -46,6 +48,7 @@ final class MessageCodec {
     private static final byte TERM_ENDS_EXTENSION = 5;
     private static final byte TRANSFER_PROGRESS_EXTENSION = 6;
     private static final byte COMMIT_REPORT_EXTENSION = 7;
+    private static final byte CLOCK_REPORT_EXTENSION = 9;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 40;
 
@@ -83,6 +86,7 @@ final class MessageCodec {
                         .putLong(report.position().offset())
                         .putInt(report.position().term())
                         .putLong(report.termChecksum());
+            case ClockReport report -> encodeClockReport(header, report);
             case LossProbe probe ->
                 header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(LOSS_PROBE_EXTENSION);
             case LossReport report ->
@@ -149,6 +153,16 @@ final class MessageCodec {
                 .put(bits);
     }
 
+    private static ByteBuffer encodeClockReport(MessageHeader header, ClockReport report) {
+        ByteBuffer output = header.encode(
+                        MAX_FIXED_BYTES + Long.BYTES * report.timesMs().size())
+                .put(HEARTBEAT)
+                .put(CLOCK_REPORT_EXTENSION)
+                .put((byte) report.timesMs().size());
+        report.timesMs().forEach(output::putLong);
+        return output;
+    }
+
     private static GroupMessage decodeExtension(ByteBuffer input) {
         return switch (input.get()) {
             case HEALTH_REQUEST_EXTENSION -> new HealthRequest(decodeBits(input), input.get() != 0);
@@ -157,6 +171,9 @@ final class MessageCodec {
             case TRANSFER_PROGRESS_EXTENSION -> new TransferProgress();
             case COMMIT_REPORT_EXTENSION ->
                 new CommitReport(new LogPosition(input.getLong(), input.getInt()), input.getLong());
+            case CLOCK_REPORT_EXTENSION ->
+                new ClockReport(
+                        Stream.generate(input::getLong).limit(input.get()).toList());
             case LOSS_PROBE_EXTENSION -> new LossProbe();
             case LOSS_REPORT_EXTENSION -> new LossReport(input.getInt());
             case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());

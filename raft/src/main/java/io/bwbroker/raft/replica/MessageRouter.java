@@ -3,6 +3,7 @@ package io.bwbroker.raft.replica;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRefusal;
 import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
+import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
@@ -104,6 +105,8 @@ record MessageRouter(
             lossCounters.handleReport(senderIndex, report);
         } else if (message instanceof TermEnds termEnds) {
             handleTermEnds(header, termEnds);
+        } else if (message instanceof ClockReport report) {
+            majorityClock.addUnknownTimes(report.timesMs());
         } else if (message instanceof CommitReport report) {
             forks.handleReport(senderIndex, report);
         } else if (message instanceof TransferProgress) {
@@ -130,6 +133,11 @@ record MessageRouter(
     @Override
     public CommitReport createCommitReport() {
         return forks.createReport();
+    }
+
+    @Override
+    public ClockReport createClockReport() {
+        return new ClockReport(majorityClock.listTimesMs());
     }
 
     @Override

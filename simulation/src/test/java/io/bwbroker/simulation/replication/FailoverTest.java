@@ -225,6 +225,22 @@ class FailoverTest {
         assertMajorityClockOffset(fixture, 0);
     }
 
+    /** The reference time is a minute old, so it does not rule out the slow clock. */
+    @ParameterizedTest
+    @CsvSource({"-30000", "30000"})
+    void restartedMemberLearnsTheClockOfOneThatIsDown(long offsetMs) {
+        GroupFixture fixture = GroupFixture.startGroup(3, 1);
+        fixture.group.setClockOffset(1, offsetMs);
+        fixture.scheduler.runFor(60_000);
+        fixture.group.crashMember(2);
+
+        for (int index = 0; index < 2; index++) {
+            fixture.group.crashMember(index);
+            fixture.group.startMember(index);
+            assertMajorityClockOffset(fixture, 0);
+        }
+    }
+
     private static void assertMajorityClockOffset(GroupFixture fixture, long expectedOffsetMs) {
         fixture.scheduler.runFor(1100);
         long expectedMs = SimulatedGroup.START_TIME_MS + fixture.scheduler.getMonotonicMs() + expectedOffsetMs;
