@@ -38,7 +38,11 @@ final class Authenticator {
     /** A new {@code config} drops all cached results. */
     @Nullable
     Credential findCredential(Exchange exchange, DomainConfig config) {
-        AsciiString authorization = exchange.getAuthorization();
+        return findCredential(exchange.getAuthorization(), config);
+    }
+
+    @Nullable
+    Credential findCredential(@Nullable AsciiString authorization, DomainConfig config) {
         if (authorization == null || !isBearer(authorization)) {
             return null;
         }

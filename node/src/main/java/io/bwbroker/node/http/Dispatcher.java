@@ -109,6 +109,11 @@ public final class Dispatcher implements ConnectionSet.Handler {
     }
 
     @Override
+    public boolean isAuthenticated(@Nullable AsciiString authorization) {
+        return authenticator.findCredential(authorization, broker.getLocalView().getConfig()) != null;
+    }
+
+    @Override
     public int getMaxBodyBytes(Exchange exchange) {
         return routes.getMaxBodyBytes(exchange, findLocalCredential(exchange));
     }

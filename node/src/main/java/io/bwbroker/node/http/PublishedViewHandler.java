@@ -18,6 +18,13 @@ abstract class PublishedViewHandler implements ConnectionSet.Handler {
     }
 
     @Override
+    public boolean isAuthenticated(@Nullable AsciiString authorization) {
+        return authenticator.findCredential(
+                        authorization, dispatcher.getPublishedView().config())
+                != null;
+    }
+
+    @Override
     public int getMaxBodyBytes(Exchange exchange) {
         return routes.getMaxBodyBytes(exchange, findCredential(exchange));
     }

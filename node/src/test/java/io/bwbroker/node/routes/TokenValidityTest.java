@@ -5,9 +5,11 @@ import static io.bwbroker.node.routes.TestDomain.CUSTOMER_TOKEN;
 import static io.bwbroker.node.routes.TestDomain.OPERATOR_TOKEN;
 import static java.net.http.HttpClient.Version.HTTP_2;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bwbroker.raft.replica.Replica.Role;
 import java.net.http.HttpClient;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +81,28 @@ class TokenValidityTest extends ThreadingFixture {
         ApiClient operator = domain.createClient(0, HTTP_2, OPERATOR_TOKEN);
         assertThat(listValues(operator.get("/v1/domain/tokens").expectLines(), "id"))
                 .doesNotContain("old", "late");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void connectionClosesOnceItCarriesNoValidToken(int nodeIndex) throws Exception {
+        requestTimeoutMs = 2_000;
+        startDomain(2);
+        String token = createToken(0, "{\"id\": \"old\"}");
+        try (Http2Socket revoked = new Http2Socket(domain, nodeIndex);
+                Http2Socket shared = new Http2Socket(domain, nodeIndex)) {
+            for (Http2Socket socket : List.of(revoked, shared)) {
+                assertThat(socket.readStatus(socket.writeRequest("GET", "/v1/directory", token, "")))
+                        .isEqualTo(200);
+            }
+            int pollStreamId = shared.writeRequest("GET", "/v1/events?wait_s=4", CUSTOMER_TOKEN, "");
+
+            assertThat(shared.readStatus(shared.writeRequest("DELETE", "/v1/domain/tokens/old", OPERATOR_TOKEN, "")))
+                    .isEqualTo(200);
+
+            assertThat(shared.readStatus(pollStreamId)).isEqualTo(200);
+            assertThatThrownBy(() -> revoked.readStatus(Http2Socket.ANY_STREAM)).hasMessageStartingWith("GOAWAY");
+        }
     }
 
     private String createToken(int nodeIndex, String body) {

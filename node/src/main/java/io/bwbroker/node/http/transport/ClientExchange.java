@@ -176,6 +176,7 @@ public abstract class ClientExchange implements Exchange {
     /** Accounts for the request head. {@code contentLength} is -1 if the client did not declare it. */
     void open(long contentLength) {
         addBufferedBytes(getRetainedBytes());
+        connection.recordAuthorization(getAuthorization());
         connection.getConnectionSet().getHandler().inspectHead(this);
         checkBodyLength(contentLength);
         if (accept != null && accept.length() > ApiLimits.MAX_ACCEPT_BYTES) {

@@ -5,8 +5,10 @@ import io.bwbroker.node.network.Channels;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** The handler of the negotiated HTTP version. */
     interface Protocol {
         boolean isIdle();
+
+        Collection<? extends ClientExchange> getExchanges();
 
         void enforceTimeouts(long nowMs);
 
@@ -48,6 +52,10 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private Object caller;
 
     private @Nullable Protocol protocol;
+    /** The header of an earlier request, until its token is found revoked. */
+    private @Nullable AsciiString validAuthorization;
+
+    private long lastAuthenticatedMs;
     private boolean member;
     private boolean suspended;
     private boolean turnQueued;
@@ -99,6 +107,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
         moveRequested = true;
         caller = authenticatedCaller;
+        lastAuthenticatedMs = getElapsedMs();
         // The task follows the current read, and precedes the requests in it.
         tasks.addFirst(() -> {
             suspend();
@@ -187,6 +196,26 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void recordAuthorization(@Nullable AsciiString authorization) {
+        if (validAuthorization == null && connectionSet.getHandler().isAuthenticated(authorization)) {
+            validAuthorization = authorization;
+        }
+    }
+
+    /** Returns for how long the connection has had no valid token. It may carry the calls of several. */
+    private long measureUnauthenticatedMs() {
+        if (!connectionSet.getHandler().isAuthenticated(validAuthorization)) {
+            validAuthorization = null;
+            if (protocol != null) {
+                protocol.getExchanges().forEach(exchange -> recordAuthorization(exchange.getAuthorization()));
+            }
+        }
+        if (validAuthorization != null) {
+            lastAuthenticatedMs = getElapsedMs();
+        }
+        return getElapsedMs() - lastAuthenticatedMs;
+    }
+
     void enforceTimeouts() {
         ApiLimits limits = connectionSet.getLimits();
         Protocol negotiated = protocol;
@@ -194,7 +223,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             if (getElapsedMs() - suspensionStartMs > limits.requestTimeoutMs() + limits.writeTimeoutMs()) {
                 abort();
             }
-        } else if (isIdle() && getIdleMs() > limits.idleTimeoutMs()) {
+        } else if ((isIdle() && getIdleMs() > limits.idleTimeoutMs())
+                || (moveRequested && measureUnauthenticatedMs() >= limits.requestTimeoutMs() * 3 / 4)) {
             close();
         } else if (negotiated != null) {
             queueTask(() -> {

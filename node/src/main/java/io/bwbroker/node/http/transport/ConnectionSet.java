@@ -25,6 +25,9 @@ public final class ConnectionSet {
         /** Sees a request before its body. */
         default void inspectHead(ClientExchange exchange) {}
 
+        /** Returns whether this node knows the token in {@code authorization}. */
+        boolean isAuthenticated(@Nullable AsciiString authorization);
+
         /** Is called only for a body above {@link ApiLimits#MAX_BODY_BYTES}, which applies if the result is lower. */
         int getMaxBodyBytes(Exchange exchange);
 

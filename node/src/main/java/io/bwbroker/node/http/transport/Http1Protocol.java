@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 
 /** Serves HTTP/1.1. Pipelined requests run one after another, so that each sees the effects of those before it. */
@@ -52,6 +53,11 @@ final class Http1Protocol implements Connection.Protocol {
     @Override
     public boolean isIdle() {
         return exchanges.isEmpty();
+    }
+
+    @Override
+    public Collection<? extends ClientExchange> getExchanges() {
+        return exchanges;
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 
@@ -51,6 +52,11 @@ final class Http2Protocol extends Http2EventAdapter implements Connection.Protoc
     @Override
     public boolean isIdle() {
         return exchanges.isEmpty();
+    }
+
+    @Override
+    public Collection<? extends ClientExchange> getExchanges() {
+        return exchanges.values();
     }
 
     @Override
