@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Reads a domain through its public HTTP API. */
 final class ApiDomainRecords implements DomainRecords, AutoCloseable {
@@ -41,6 +42,13 @@ final class ApiDomainRecords implements DomainRecords, AutoCloseable {
     @Override
     public Set<String> listCustomers() {
         return customers.keySet();
+    }
+
+    @Override
+    public Set<String> listTokenCustomers() {
+        return operator.list("/v1/domain/tokens", JsonNode.class).stream()
+                .map(token -> token.path("customer").asText())
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -55,6 +55,8 @@ public final class Audit {
     private final Map<String, Queue<String>> reservationIdsByDomain = new HashMap<>();
     private final Queue<Evidence> mismatches = new ConcurrentLinkedQueue<>();
     private final Queue<Violation> overdueHolds = new ConcurrentLinkedQueue<>();
+    private final Map<String, Set<String>> tokenCustomersByDomain = new ConcurrentHashMap<>();
+    private final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
     private final LongAdder chargeCount = new LongAdder();
     private final LongAdder creditCount = new LongAdder();
     private final LongAdder lostDecisionCount = new LongAdder();
@@ -108,6 +110,7 @@ public final class Audit {
                 chargeCount.sum(),
                 creditCount.sum(),
                 lostDecisionCount.sum(),
+                unlistedIds.size(),
                 answerCount,
                 (System.nanoTime() - startNanos) / 1e9,
                 violations.getCounts(),
@@ -117,6 +120,18 @@ public final class Audit {
 
     private long countReservations(Predicate<OriginRecord> filter) {
         return firstRead.values().stream().filter(filter).count();
+    }
+
+    /** Only a customer can list its reservations, so nobody can once its last token is revoked. */
+    private boolean isOfFormerCustomer(String reservationId) {
+        String originId = ReservationIds.getOrigin(reservationId);
+        String customer = ReservationIds.getCustomer(reservationId);
+        DomainRecords origin = domains.get(originId);
+        return origin != null
+                && !origin.listCustomers().contains(customer)
+                && !tokenCustomersByDomain
+                        .computeIfAbsent(originId, _ -> origin.listTokenCustomers())
+                        .contains(customer);
     }
 
     /** Fails for a reservation whose origin or customer the audit cannot list, since it may well exist. */
@@ -215,6 +230,11 @@ public final class Audit {
         long lossEndS = domain.getLossEnd().getEpochSecond();
         Instant now = Instant.now();
         for (Evidence subject : evidence.values()) {
+            if (isOfFormerCustomer(subject.reservationId)) {
+                unlistedIds.add(subject.reservationId);
+                subject.findDuplicates().forEach(violations::add);
+                continue;
+            }
             OriginRecord before = findFirstRead(subject.reservationId);
             if (subject.lacksRefusalDecision(before) && before.createdAtS() <= lossEndS) {
                 subject.decisionLost = true;

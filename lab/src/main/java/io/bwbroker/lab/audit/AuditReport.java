@@ -12,6 +12,7 @@ import java.util.Map;
  *
  * @param pendingCount reservations without a final outcome at their origin, whose records may be incomplete
  * @param lostDecisionCount refusals whose decision a domain has lost in a restore or a rollback, which breaks no promise
+ * @param unlistedCount reservations whose customer has no token any more, and whose records are checked only for duplicates
  * @param historyAnswerCount the responses checked; 0 without a history
  * @param violations examples of each broken promise; {@code violationCounts} has the totals
  * @param overdueHolds those older than 10 s, which break the third promise unless their path was unreachable meanwhile
@@ -24,6 +25,7 @@ public record AuditReport(
         long chargeCount,
         long creditCount,
         long lostDecisionCount,
+        long unlistedCount,
         long historyAnswerCount,
         double elapsedS,
         Map<Promise, Long> violationCounts,
@@ -76,6 +78,12 @@ public record AuditReport(
                     Locale.ROOT,
                     "  note      a restore or a rollback has lost the decisions of %d refusals%n",
                     lostDecisionCount);
+        }
+        if (unlistedCount > 0) {
+            output.printf(
+                    Locale.ROOT,
+                    "  skipped   %d reservations of customers without a token; issue one to compare them with their origins%n",
+                    unlistedCount);
         }
         output.flush();
     }

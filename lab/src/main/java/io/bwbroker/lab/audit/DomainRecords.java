@@ -21,6 +21,9 @@ interface DomainRecords {
     /** Returns the customers whose reservations {@link #forEachReservation} lists. */
     Set<String> listCustomers();
 
+    /** Returns the customers that have a valid token in the domain, whether or not the audit knows it. */
+    Set<String> listTokenCustomers();
+
     void forEachReservation(Consumer<Reservation> consumer);
 
     /** Returns the time until which a restore or a rollback may have lost decisions, or {@link Instant#MIN}. */

@@ -84,14 +84,7 @@ final class Evidence {
      * @param after the origin's record from after the domain was read; passing {@code before} is stricter
      */
     List<Violation> findViolations(OriginRecord before, OriginRecord after, Network network, Instant now) {
-        List<Violation> violations = new ArrayList<>();
-        if (chargeCount > 1 || creditCount > 1) {
-            reportViolation(
-                    violations, Promise.CHARGES, "has " + chargeCount + " charges and " + creditCount + " credits");
-        }
-        if (allocationCount > 1) {
-            reportViolation(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
-        }
+        List<Violation> violations = findDuplicates();
         int hopIndex = after.outcome().route().domains().indexOf(domain);
         if (after.outcome().confirmed() && hopIndex >= 0) {
             checkPresentRecords(violations, after, hopIndex, network);
@@ -109,6 +102,18 @@ final class Evidence {
                     Promise.DURABILITY,
                     "has no decision for its "
                             + Objects.requireNonNull(before.outcome().refusal()).reason() + " refusal");
+        }
+        return violations;
+    }
+
+    List<Violation> findDuplicates() {
+        List<Violation> violations = new ArrayList<>();
+        if (chargeCount > 1 || creditCount > 1) {
+            reportViolation(
+                    violations, Promise.CHARGES, "has " + chargeCount + " charges and " + creditCount + " credits");
+        }
+        if (allocationCount > 1) {
+            reportViolation(violations, Promise.DURABILITY, "has " + allocationCount + " allocations");
         }
         return violations;
     }

@@ -4,6 +4,7 @@ import static io.bwbroker.lab.audit.FakeFederation.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bwbroker.client.OperatorClient.LedgerEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,18 @@ class AuditAfterChangeTest {
             domain.credits.addAll(domain.charges);
         }
         assertThat(federation.runAudit().violations()).isEmpty();
+    }
+
+    @Test
+    void recordsOfFormerCustomerAreCountedAndCheckedForDuplicates() throws InterruptedException {
+        federation.transit.charges.add(new LedgerEntry(1, "a/former/x", 1, "a", 0, null, START, START, null));
+        assertThat(federation.runAudit()).returns(true, AuditReport::isClean).returns(1L, AuditReport::unlistedCount);
+
+        federation.transit.charges.add(new LedgerEntry(2, "a/former/x", 1, "a", 0, null, START, START, null));
+        assertThat(federation.runAudit().violations())
+                .singleElement()
+                .asString()
+                .contains("2 charges");
     }
 
     private static ObjectNode useRemovedLink(ObjectNode document) {

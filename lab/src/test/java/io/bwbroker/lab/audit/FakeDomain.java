@@ -57,6 +57,11 @@ final class FakeDomain implements DomainRecords {
     }
 
     @Override
+    public Set<String> listTokenCustomers() {
+        return Set.of("jelvane", "rival");
+    }
+
+    @Override
     public Directory getDirectory() {
         return directory;
     }
