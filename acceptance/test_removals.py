@@ -63,3 +63,15 @@ class SingleBorderTest(unittest.TestCase):
         self.assertEqual(self.origin.call_until_final("PUT", "feed", BODY | {"duration_s": 2}).status, 201)
         wait_until("the link is removed", lambda: call_operator(self.origin, "DELETE", "links/ab").status == 200)
         self.assertEqual(self.origin.call_until_final("DELETE", "feed").status, 200)
+
+    def test_link_beside_one_of_the_neighbour_stays_until_its_termination_has_arrived(self):
+        owner = self.cluster.domains["b"]
+        call_operator(owner, "PUT", "links/second", {"a": "a", "b": "b", "capacity_mbps": 1000})
+        self.publish_descriptor("b", "a")
+        self.assertEqual(self.origin.call_until_final("PUT", "feed", BODY | {"path": ["second"]}).status, 201)
+        with pause_nodes(self.cluster.list_nodes("a")):
+            call_operator(owner, "POST", "terminations", {"reservation_id": "a/jelvane/feed", "reason": "closing"})
+            wait_until("the allocation is freed", lambda: not owner.read_listing("allocations"))
+            self.assertEqual(call_operator(owner, "DELETE", "links/second").status, 409)
+        wait_until("the link is removed", lambda: call_operator(owner, "DELETE", "links/second").status == 200)
+        self.assertEqual(self.origin.call_until_final("GET", "feed").body["state"], "released")

@@ -1,5 +1,6 @@
 package io.bwbroker.core.broker;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -31,6 +32,10 @@ final class BorderCheck {
     private final StoreReader reader;
     private final BrokerEnvironment environment;
     private final String neighbourId;
+
+    /** The neighbour's links that the change leaves. Their owner keeps each until the signals of its reservations have crossed. */
+    private final ImmutableSet<String> remainingLinks;
+
     private final PendingCall<?> call;
 
     /** The names of the kinds of records that have been found, once for each record. */
@@ -43,11 +48,13 @@ final class BorderCheck {
             StoreReader reader,
             BrokerEnvironment environment,
             String neighbourId,
+            ImmutableSet<String> remainingLinks,
             PendingCall<?> call) {
         this.state = state;
         this.reader = reader;
         this.environment = environment;
         this.neighbourId = neighbourId;
+        this.remainingLinks = remainingLinks;
         this.call = call;
     }
 
@@ -65,7 +72,7 @@ final class BorderCheck {
         List<AttemptRecord> recentBefore = listRecentAttemptRecords();
         Runnable finish = () -> call.runHandler(() -> {
             checkFindings();
-            if (recentBefore.equals(listRecentAttemptRecords())) {
+            if (recentBefore.containsAll(listRecentAttemptRecords())) {
                 action.run();
             } else {
                 scanStore(action);
@@ -82,7 +89,7 @@ final class BorderCheck {
                 "allocations",
                 (history, cursor) -> history.listLiveHolds(
                         cursor, nowS, hold -> Borders.crossesBorder(hold, borderId), Sweep.PAGE_SIZE),
-                _ -> true,
+                (Hold hold) -> losesLink(hold.getAttempt()),
                 next);
     }
 
@@ -96,11 +103,11 @@ final class BorderCheck {
                                 hold.getDecision().getSeq()),
                         cursor,
                         Sweep.PAGE_SIZE),
-                (Hold hold) -> Borders.crossesBorder(hold, neighbourId),
+                (Hold hold) -> losesLink(hold.getAttempt()),
                 next);
     }
 
-    /** The notices of a write-off are never answered by the neighbour that was written off. */
+    /** A notice goes upstream, where a neighbour that was written off never answers it. Downstream only the release is owed. */
     private void countTerminations(Runnable next) {
         countRows(
                 "unfinished terminations",
@@ -113,7 +120,10 @@ final class BorderCheck {
                 (Termination row) -> !row.getComplete()
                         && !row.getAttempt().isEmpty()
                         && !row.getDisruption().getWrittenOffDomain().equals(neighbourId)
-                        && crossesBorder(row.getAttempt()),
+                        && LocalAttempt.parseStored(row.getAttempt(), state.getDomainId())
+                                .getUpstreamDomain()
+                                .equals(neighbourId)
+                        && losesLink(row.getAttempt()),
                 next);
     }
 
@@ -125,7 +135,7 @@ final class BorderCheck {
 
     private void checkFindings() {
         state.getHolds().getHolds().stream()
-                .filter(hold -> Borders.crossesBorder(hold, neighbourId))
+                .filter(hold -> losesLink(hold.getAttempt()))
                 .forEach(_ -> findings.add("holds"));
         if (!findings.isEmpty()) {
             throw new InvalidInputException(
@@ -139,10 +149,11 @@ final class BorderCheck {
         }
     }
 
-    private boolean crossesBorder(ByteString attempt) {
+    /** Returns whether {@code attempt} crosses the border on a link that does not remain. */
+    private boolean losesLink(ByteString attempt) {
         LocalAttempt local = LocalAttempt.parseStored(attempt, state.getDomainId());
-        return local.getUpstreamDomain().equals(neighbourId)
-                || local.getDownstreamDomain().equals(neighbourId);
+        return (local.getUpstreamDomain().equals(neighbourId) && !remainingLinks.contains(local.getIngress()))
+                || (local.getDownstreamDomain().equals(neighbourId) && !remainingLinks.contains(local.getEgress()));
     }
 
     private boolean isWrittenOff() {
@@ -151,6 +162,8 @@ final class BorderCheck {
     }
 
     private List<AttemptRecord> listRecentAttemptRecords() {
-        return state.getRecentAttemptRecords().listAttemptRecords(neighbourId);
+        return state.getRecentAttemptRecords().listAttemptRecords(neighbourId).stream()
+                .filter(row -> losesLink(row.getHold().getAttempt()))
+                .toList();
     }
 }

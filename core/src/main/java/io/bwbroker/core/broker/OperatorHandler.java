@@ -1,13 +1,11 @@
 package io.bwbroker.core.broker;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Limits;
 import io.bwbroker.core.config.ConfigEditor;
-import io.bwbroker.core.model.routing.Topology;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.ConfigChanges;
 import io.bwbroker.core.state.DomainState;
@@ -18,6 +16,8 @@ import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Document;
 import io.bwbroker.proto.DomainConfig;
 import io.bwbroker.proto.LogRecord;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Appends what is not signalling: changes of configuration and documents. */
@@ -31,7 +31,16 @@ record OperatorHandler(
     void changeConfig(String actor, ConfigChange change, PendingCall<DomainConfig> call) {
         String neighbourId = findDisconnectedDomain(change);
         if (neighbourId != null) {
-            new BorderCheck(state, reader, environment, neighbourId, call)
+            new BorderCheck(
+                            state,
+                            reader,
+                            environment,
+                            neighbourId,
+                            change.hasRemoveLink()
+                                    ? ImmutableSet.copyOf(
+                                            state.getConfig().getTopology().listOwnedLinks(neighbourId))
+                                    : ImmutableSet.of(),
+                            call)
                     .runIfUnused(() -> appendChange(actor, change, call));
         } else {
             appendChange(actor, change, call);
@@ -49,20 +58,20 @@ record OperatorHandler(
                 .runWhenDurable(() -> call.succeed(true));
     }
 
-    /** Returns the domain with which the removal {@code change} ends all sessions, or null. */
+    /** Returns the domain with which the removal {@code change} may end all sessions, or null. That neighbour may have removed its own links of the border already. */
     private @Nullable String findDisconnectedDomain(ConfigChange change) {
         if (!change.hasRemoveLink()) {
             return change.hasRemoveDescriptor() ? change.getRemoveDescriptor() : null;
         }
         configChanges.checkUnused(change.getRemoveLink());
         String domainId = state.getDomainId();
-        DomainConfig changed =
-                ConfigEditor.applyChange(domainId, state.getConfig().getMessage(), change);
-        return Iterables.getFirst(
-                Sets.difference(
-                        state.getConfig().getTopology().getNeighbours(domainId),
-                        new Topology(changed.getDirectory()).getNeighbours(domainId)),
-                null);
+        Map<String, String> neighboursByLinkId = new HashMap<>();
+        ConfigEditor.getOwnDescriptor(domainId, state.getConfig().getMessage().getDirectory())
+                .getLinksList()
+                .forEach(link ->
+                        neighboursByLinkId.put(link.getId(), link.getA().equals(domainId) ? link.getB() : link.getA()));
+        String neighbourId = neighboursByLinkId.remove(change.getRemoveLink());
+        return neighboursByLinkId.containsValue(neighbourId) ? null : neighbourId;
     }
 
     private void appendChange(String actor, ConfigChange change, PendingCall<DomainConfig> call) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Sends a neighbour that returns after its write-off each {@code RELEASE} whose answer this domain has presumed. */
+/** Sends a neighbour that returns after its write-off, or whose border has a link again, each {@code RELEASE} whose answer this domain has presumed. */
 final class PresumedReleases {
     private final class Delivery extends Outbox.AttemptEntry {
         Delivery(LocalAttempt local) {
@@ -66,7 +66,7 @@ final class PresumedReleases {
         });
     }
 
-    /** Called whenever a neighbour connects that was ever written off. */
+    /** Called whenever a neighbour connects. */
     void startPass() {
         sweep.start();
     }

@@ -214,10 +214,7 @@ public final class TerminationHandler {
     /** Ends the write-off of a neighbour that has returned, and sends it the releases that it has missed. */
     public void onNeighbourConnected(String neighbourId) {
         Termination order = log.findTermination(neighbourId);
-        if (order == null) {
-            return;
-        }
-        if (order.hasDisruption() && !order.getReconnected()) {
+        if (order != null && order.hasDisruption() && !order.getReconnected()) {
             appendOrder(limitOrder(order).setReconnected(true));
         }
         presumedReleases.startPass();

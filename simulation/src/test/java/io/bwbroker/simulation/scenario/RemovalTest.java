@@ -2,15 +2,21 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bwbroker.core.api.BrokerOptions;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.config.DescriptorSerials;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainConfig;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation.Phase;
 import io.bwbroker.proto.Signal;
+import io.bwbroker.proto.Termination;
+import io.bwbroker.proto.WriteOffResult;
 import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +26,7 @@ class RemovalTest {
     private static final ConfigChange.Builder LINK_REMOVAL =
             ConfigChange.newBuilder().setRemoveLink("l0");
 
-    private final Scenario scenario = Scenario.startChain();
+    private Scenario scenario = Scenario.startChain();
 
     @Test
     void unfinishedReleaseBlocksRemovalOfLastLinkAndOfCarrier() {
@@ -46,6 +52,46 @@ class RemovalTest {
 
         expectConflict(
                 changeConfig("d2", ConfigChange.newBuilder().setRemoveDescriptor("d1")), "1 unfinished terminations");
+    }
+
+    @Test
+    void linkBesideOneOfTheNeighbourStaysOnlyForItsOwnTermination() {
+        scenario = new Scenario(
+                Scenario.createChain().addLink("other", "d0", "d1", Scenario.CAPACITY_MBPS),
+                BrokerOptions.DEFAULT,
+                Set.of());
+        for (String linkId : List.of("l0", "other")) {
+            scenario.reserve(
+                    linkId,
+                    Scenario.createRequest("d0", "d1", 1_000).toBuilder()
+                            .setPath(Path.newBuilder().addLinks(linkId)));
+        }
+        scenario.dropTypes(Signal.Type.DISRUPTED);
+        scenario.client.<Termination>callBroker(
+                scenario.getLeader("d1"),
+                "terminate",
+                (broker, callback) -> broker.terminate("operator", "d0/jelvane/l0", "decommissioned", callback));
+        scenario.runForMs(20_000);
+
+        expectConflict(changeConfig("d1", LINK_REMOVAL), "1 unfinished terminations");
+
+        scenario.finishAndExpect("l0", Phase.RELEASED);
+        assertThat(changeConfig("d1", LINK_REMOVAL)).isInstanceOf(Reply.Success.class);
+    }
+
+    @Test
+    void writeOffOfUpstreamNeighbourDoesNotBlockTheOtherBorder() {
+        scenario.reserve("r", 6_000);
+        IntStream.range(0, 3).forEach(scenario.federation.getDomain("d0")::crash);
+        scenario.runForMs(20_000);
+        scenario.client.<WriteOffResult>callBroker(
+                scenario.getLeader("d1"),
+                "write-off",
+                (broker, callback) -> broker.writeOff("operator", "d0", "closed", callback));
+        scenario.runForMs(20_000);
+
+        assertThat(changeConfig("d1", ConfigChange.newBuilder().setRemoveDescriptor("d2")))
+                .isInstanceOf(Reply.Success.class);
     }
 
     @ParameterizedTest
