@@ -2,6 +2,7 @@ package io.bwbroker.core.origin;
 
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.FeedSettings;
+import io.bwbroker.core.model.feed.FeedState;
 import io.bwbroker.core.model.feed.LegacyMembers;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.History;
@@ -18,6 +19,7 @@ import io.bwbroker.proto.FeedTreeNode;
 import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +67,35 @@ final class FeedMigration {
             }
             reader.scheduler().enqueue(reservationSweep::start);
         }
+    }
+
+    /** Stores the feed in each of {@code openRows} that lacks it, so that other changes of that feed wait for it. */
+    void lockFeeds(Collection<Reservation> openRows) {
+        for (Reservation row : List.copyOf(openRows)) {
+            if (LegacyMembers.lacksFeed(row) && row.getPhase() != Reservation.Phase.RELEASING) {
+                log.append(LogRecord.newBuilder().addRelatedReservations(assignFeed(row)));
+            }
+        }
+    }
+
+    /** As {@link #assignFeed}, for a reservation that is about to join its feed. It replaces provisional values. */
+    Reservation assignFinalFeed(Reservation pending) {
+        Reservation parent = pending.getMigrated() && feeds.isIndexed()
+                ? feeds.findReservation(pending.getCustomer(), LegacyMembers.getParentId(pending))
+                : null;
+        if (parent == null) {
+            return assignFeed(pending);
+        }
+        Reservation member = LegacyMembers.joinFeed(pending, parent);
+        if (!LegacyMembers.isNewBackup(pending)) {
+            return member;
+        }
+        FeedState feed = feeds.getFeed(parent);
+        return feed.feed().getReleased()
+                ? LegacyMembers.startFeed(pending)
+                : member.toBuilder()
+                        .setLegId(LegacyMembers.selectLegId(pending, feed))
+                        .build();
     }
 
     void addCompletionAction(Runnable action) {

@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Maps;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedReplay;
@@ -17,6 +18,7 @@ import io.bwbroker.proto.FeedTreeNode;
 import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Reservation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +76,9 @@ final class FeedRepair {
         List<FeedRevision> revisions =
                 revisionsByFeedId.values().stream().flatMap(List::stream).toList();
         boolean keepsIntent = hasExplicitIntent(revisions);
+        Set<String> fixedFeedIds = new HashSet<>(
+                Maps.filterValues(revisionsByFeedId, list -> !list.isEmpty()).keySet());
+        rowsById.values().stream().filter(row -> !row.getMigrated()).forEach(row -> fixedFeedIds.add(row.getFeedId()));
         FeedReplay replay = new FeedReplay(
                 new FeedReplay.Tree(
                         root,
@@ -81,11 +86,12 @@ final class FeedRepair {
                                 .filter(row -> !row.getRequestId().equals(rootId))
                                 .toList(),
                         memberIds,
+                        fixedFeedIds,
                         creditTimesMs),
                 keepsIntent || !revisions.isEmpty(),
                 keepsIntent);
         List<Update> updates = new ArrayList<>();
-        for (FeedState replayed : replay.listFeeds()) {
+        for (FeedState replayed : addEmptyFeeds(replay.listFeeds())) {
             String feedId = replayed.feed().getFeedId();
             Feed stored = storedFeedsById.get(feedId);
             Feed feed = stored == null
@@ -121,6 +127,22 @@ final class FeedRepair {
         return updates;
     }
 
+    /** A recovery can return a backup before its primary. The feed that it has started meanwhile keeps no reservation. */
+    private Collection<FeedState> addEmptyFeeds(List<FeedState> replayed) {
+        Map<String, FeedState> feedsById = new TreeMap<>();
+        storedFeedsById.forEach((feedId, stored) -> feedsById.put(
+                feedId,
+                new FeedState(
+                        stored.toBuilder()
+                                .clearRequestIds()
+                                .clearSettledMicros()
+                                .setReleased(true)
+                                .build(),
+                        List.of())));
+        replayed.forEach(feed -> feedsById.put(feed.feed().getFeedId(), feed));
+        return feedsById.values();
+    }
+
     private void loadRow(String requestId) {
         Reservation row = rowsById.containsKey(requestId) ? null : trees.findReservation(customer, requestId);
         if (row == null) {
@@ -130,7 +152,13 @@ final class FeedRepair {
         if (Reservations.wasConfirmed(row)) {
             memberIds.add(requestId);
         }
-        String feedId = Reservations.getFeedId(row);
+        loadFeed(Reservations.getFeedId(row));
+        if (LegacyMembers.isNewBackup(row)) {
+            loadFeed(requestId);
+        }
+    }
+
+    private void loadFeed(String feedId) {
         FeedState feed = storedFeedsById.containsKey(feedId)
                 ? null
                 : FeedState.findStored(history.view()::get, customer, feedId);
@@ -197,14 +225,16 @@ final class FeedRepair {
 
     /** Returns whether a revision, a feed's release or a receipt has set an intent, which the reservations then no longer determine. */
     private boolean hasExplicitIntent(List<FeedRevision> revisions) {
-        boolean allReleased = rowsById.values().stream().noneMatch(Reservations::isUnreleased);
+        // adc90eb sets neither `deleted` nor `migrated`.
+        boolean mayBeDeleted =
+                rowsById.values().stream().noneMatch(row -> Reservations.isUnreleased(row) || row.getMigrated());
         return rowsById.values().stream()
                         .anyMatch(row -> row.hasIntent() || row.hasGroupRelease() || FeedPlanner.isRemainder(row))
                 || revisions.stream()
                         .anyMatch(revision -> revision.getSerializedSize() > 0 && !Revisions.hasOnlyTerms(revision))
                 || storedFeedsById.values().stream()
                         .anyMatch(feed -> feed.getDeleted()
-                                || (allReleased && feed.getReleased() && feed.getChangedMs() > 0)
+                                || (mayBeDeleted && feed.getReleased() && feed.getChangedMs() > 0)
                                 || feed.getRecoveredIntentMs() > 0
                                 || feed.getReducedIntentMs() > 0);
     }

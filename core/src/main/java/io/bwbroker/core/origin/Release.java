@@ -3,6 +3,8 @@ package io.bwbroker.core.origin;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.bwbroker.core.model.feed.LegacyMembers;
+import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Billing;
 import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.state.LeaderLog;
@@ -65,6 +67,9 @@ final class Release extends Operation {
     /** Also set by an eviction: this object then notifies nobody, and another one continues the release. */
     private boolean finished;
 
+    /** It waits for the path of another reservation. */
+    private boolean blocked;
+
     /** {@code inherited} means that the release has begun earlier. */
     Release(Coordinator coordinator, ByteString key, Reservation reservation, boolean inherited) {
         this.coordinator = coordinator;
@@ -74,7 +79,21 @@ final class Release extends Operation {
         this.signal = new ReleaseSignal();
     }
 
+    /**
+     * Format version 2 stores a reservation as {@code RELEASING} with the decision of its replacement. A domain credits it as replaced
+     * only if that {@code COMMIT} precedes the {@code RELEASE}.
+     */
     void start() {
+        Reservation replacement =
+                coordinator.getFeeds().findReservation(reservation.getCustomer(), reservation.getReplacedBy());
+        blocked = false;
+        if (replacement != null && Reservations.isCommitting(replacement) && LegacyMembers.isLegacy(replacement)) {
+            blocked = true;
+            coordinator.getResumer().resumeDecided(replacement);
+            Objects.requireNonNull(coordinator.findMember(Reservations.createKey(replacement)))
+                    .addContinuation(this::start);
+            return;
+        }
         coordinator.registerAttempt(signal.local, this);
         coordinator.getScheduler().getOutbox().add(signal);
     }
@@ -82,6 +101,7 @@ final class Release extends Operation {
     /** A release that waits only for this domain's own log has not stalled. */
     boolean isProgressing() {
         return !finished
+                && !blocked
                 && !((signal.hasStalled() || signal.isOnSilentPath())
                         && getAttemptRecord().getCreditPending());
     }
@@ -104,13 +124,28 @@ final class Release extends Operation {
                     .build();
             // First, because only an unfinished release is repeated after a failover.
             new LegacyReplacements(coordinator)
-                    .terminateReplaced(released, getAttemptRecord().getReleaseReceiptsList());
-            log.append(LogRecord.newBuilder().setReservation(released)).runWhenDurable(() -> {
-                finished = true;
-                coordinator.removeRelease(key);
-                notifyListeners(released);
-            });
+                    .terminateReplaced(
+                            released,
+                            getAttemptRecord().getReleaseReceiptsList(),
+                            this::markBlocked,
+                            () -> appendReleased(released));
         }
+    }
+
+    private void markBlocked() {
+        blocked = true;
+        coordinator.getLog().runWhenAllDurable(() -> notifyListeners(reservation));
+    }
+
+    private void appendReleased(Reservation released) {
+        coordinator
+                .getLog()
+                .append(LogRecord.newBuilder().setReservation(released))
+                .runWhenDurable(() -> {
+                    finished = true;
+                    coordinator.removeRelease(key);
+                    notifyListeners(released);
+                });
     }
 
     private AttemptRecord getAttemptRecord() {

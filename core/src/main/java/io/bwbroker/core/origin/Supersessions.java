@@ -1,5 +1,7 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
@@ -49,6 +51,7 @@ final class Supersessions {
 
     private final Coordinator coordinator;
     private final Map<ByteString, Supersession> entriesByAttempt = new HashMap<>();
+    private final ListMultimap<ByteString, AllocationCheck> checksByAttempt = ArrayListMultimap.create();
 
     Supersessions(Coordinator coordinator) {
         this.coordinator = coordinator;
@@ -72,7 +75,16 @@ final class Supersessions {
         }
     }
 
+    void addCheck(ByteString attempt, AllocationCheck check) {
+        checksByAttempt.put(attempt, check);
+    }
+
+    void removeCheck(ByteString attempt, AllocationCheck check) {
+        checksByAttempt.remove(attempt, check);
+    }
+
     void onAnswer(ByteString attempt) {
+        checksByAttempt.removeAll(attempt).forEach(AllocationCheck::onSuperseded);
         Supersession entry = entriesByAttempt.remove(attempt);
         if (entry != null) {
             entry.complete();

@@ -403,7 +403,9 @@ final class Transaction {
     /** Returns true if a member of format version 2 joins a feed that is not built yet, and confirms after that. */
     private boolean awaitMigration() {
         if (coordinator.getFeeds().isIndexed()
-                || members.stream().noneMatch(member -> LegacyMembers.lacksFeed(member.reservation))) {
+                || members.stream()
+                        .noneMatch(member -> LegacyMembers.isLegacy(member.reservation)
+                                && coordinator.getState().findOpenReservation(member.key) != null)) {
             return false;
         }
         coordinator.getFeeds().runAfterMigration(() -> {

@@ -8,6 +8,7 @@ import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.signalling.OfferSigner;
 import io.bwbroker.core.signalling.ReceiptSealer;
 import io.bwbroker.core.signalling.SignalValidator;
+import io.bwbroker.core.state.LeaderLog;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BorderRecord;
 import io.bwbroker.proto.CommitReceipt;
@@ -76,6 +77,28 @@ record BorderRecords(String domainId, OfferSigner signer, ReceiptSealer sealer) 
             }
         }
         return null;
+    }
+
+    /**
+     * Returns {@code record} with this domain's commit receipt, if it is the release of a commit that {@code log} has. 92ab653 has
+     * neither sealed nor kept receipts, and the stored commit proves as much. The release still needs its own receipt.
+     */
+    BorderRecord addMissingReceipt(BorderRecord record, LeaderLog log) {
+        LocalAttempt local =
+                record.getReleaseReceiptsCount() == 0 ? null : LocalAttempt.parse(record.getAttempt(), domainId);
+        AttemptRecord stored = local == null ? null : log.findAttemptRecord(local.key());
+        if (local == null
+                || stored == null
+                || !stored.hasHold()
+                || record.getOffersCount() != stored.getDownstreamOffersCount()
+                || verifyRecord(record, local.getDownstreamDomain()) != null) {
+            return record;
+        }
+        CommitReceipt receipt =
+                CommitReceipt.newBuilder().setOffer(stored.getHold().getOffer()).build();
+        return record.toBuilder()
+                .addCommitReceipts(sealCommit(local, receipt, stored.getDownstreamOffersList()))
+                .build();
     }
 
     ByteString sealCommit(LocalAttempt local, CommitReceipt receipt, List<Offer> downstreamOffers) {

@@ -20,12 +20,14 @@ public final class FeedReplay {
      * A reservation that refers to no other, and all that refer to it, directly or through others.
      *
      * @param memberIds those of {@code descendants} that belong to a feed. A pending reservation joins it when it is confirmed.
+     * @param fixedFeedIds the reservations that start a feed in any case
      * @param creditTimesMs by request ID. They order the releases, whose own times are whole seconds.
      */
     public record Tree(
             Reservation root,
             Collection<Reservation> descendants,
             Set<String> memberIds,
+            Set<String> fixedFeedIds,
             Map<String, Long> creditTimesMs) {}
 
     /** {@code index} is greater than that of the reservation that {@code row} refers to. */
@@ -34,7 +36,6 @@ public final class FeedReplay {
     private final Tree tree;
     private final boolean keepsFeedIds;
     private final boolean keepsLegIds;
-    private final Set<String> storedFeedIds;
     private final Map<String, Reservation> assignedById = new HashMap<>();
     private final Map<String, FeedState> feedsById = new LinkedHashMap<>();
 
@@ -43,8 +44,6 @@ public final class FeedReplay {
         this.tree = tree;
         this.keepsFeedIds = keepsFeedIds;
         this.keepsLegIds = keepsLegIds;
-        this.storedFeedIds =
-                tree.descendants.stream().map(Reservation::getFeedId).collect(Collectors.toSet());
         for (Step step : listSteps()) {
             if (step.isConfirmation) {
                 applyConfirmation(step.row);
@@ -151,17 +150,17 @@ public final class FeedReplay {
 
     private Reservation assignRow(Reservation row) {
         Reservation parent = assignedById.get(LegacyMembers.getParentId(row));
-        boolean hasFeed = !LegacyMembers.lacksFeed(row);
         if (parent == null || row.hasIntent()) {
-            return hasFeed ? row : LegacyMembers.startFeed(row);
+            return LegacyMembers.lacksFeed(row) ? LegacyMembers.startFeed(row) : row;
         }
         Reservation assigned = LegacyMembers.joinFeed(row, parent);
         if (!LegacyMembers.isNewBackup(row)) {
             return assigned;
         }
         FeedState feed = feedsById.get(assigned.getFeedId());
+        boolean hasFeed = row.getFeedId().equals(assigned.getFeedId());
         if (feed == null
-                || storedFeedIds.contains(row.getRequestId())
+                || tree.fixedFeedIds.contains(row.getRequestId())
                 || (feed.feed().getReleased() && !(hasFeed && keepsFeedIds))) {
             return LegacyMembers.startFeed(row);
         }

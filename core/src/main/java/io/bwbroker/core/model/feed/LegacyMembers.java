@@ -18,6 +18,10 @@ public final class LegacyMembers {
         return row.getFeedId().isEmpty() && !getParentId(row).isEmpty();
     }
 
+    public static boolean isLegacy(Reservation row) {
+        return row.getMigrated() || lacksFeed(row);
+    }
+
     public static boolean isNewBackup(Reservation row) {
         ReservationRequest request = row.getRequest();
         return request.hasDiverseFrom() && !request.hasReplaces() && !request.hasExtendedRequestId();
@@ -32,13 +36,15 @@ public final class LegacyMembers {
     public static Reservation joinFeed(Reservation row, Reservation parent) {
         Reservation.Builder member = setFeed(row, Reservations.getFeedId(parent), parent.getLegId());
         if (row.getRequest().getReroute() && !row.hasBookedMicros()) {
+            ReservationRequest terms = Requests.getEffective(parent);
+            long bookedMicros = parent.hasBookedMicros() ? parent.getBookedMicros() : parent.getTotalMicros();
+            long limitMicros = Requests.hasCustomerPriceLimit(terms) ? terms.getMaxPriceMicros() : bookedMicros;
             member.setOriginalRequestId(Reservations.getOriginalId(parent))
-                    .setBookedMicros(parent.hasBookedMicros() ? parent.getBookedMicros() : parent.getTotalMicros())
-                    .setSpentMicros(parent.getSpentMicros() + Reservations.getNetMicros(parent));
+                    .setBookedMicros(bookedMicros)
+                    .setSpentMicros(limitMicros - row.getRequest().getMaxPriceMicros());
             // Unless a revision has set it since, the limit is what remained of the reroute's budget.
             if (row.getEffectiveRequest().getMaxPriceMicros()
                     == row.getRequest().getMaxPriceMicros()) {
-                ReservationRequest terms = Requests.getEffective(parent);
                 member.getEffectiveRequestBuilder().clearMaxPriceMicros().clearImplicitPriceLimit();
                 if (Requests.hasCustomerPriceLimit(terms)) {
                     member.getEffectiveRequestBuilder().setMaxPriceMicros(terms.getMaxPriceMicros());
@@ -59,9 +65,6 @@ public final class LegacyMembers {
     }
 
     private static Reservation.Builder setFeed(Reservation row, String feedId, String legId) {
-        return row.toBuilder()
-                .setMigrated(row.getMigrated() || lacksFeed(row))
-                .setFeedId(feedId)
-                .setLegId(legId);
+        return row.toBuilder().setMigrated(isLegacy(row)).setFeedId(feedId).setLegId(legId);
     }
 }

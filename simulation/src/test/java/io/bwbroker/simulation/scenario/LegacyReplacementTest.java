@@ -1,0 +1,49 @@
+package io.bwbroker.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.Signal;
+import io.bwbroker.simulation.federation.Envelope;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The last domain acts as one on afa51d9: it ignores {@code SUPERSEDE}, and may have freed the old reservation with the commit of the new one. */
+class LegacyReplacementTest {
+    private final WriteOffScenario scenario = new WriteOffScenario();
+    private final RollbackScenario base = scenario.base;
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void oldReservationEndsOnlyIfADomainBeyondTheDeadOneHasFreedIt(boolean isFreed, boolean failsOver) {
+        scenario.reserve("old", scenario.createRequest(600));
+        base.dropSignals("t", "d0", Signal.Type.COMMITTED);
+        scenario.startRequest("new", WriteOffScenario.createReplacement("old").setPath(WriteOffScenario.BYPASS_PATH));
+        if (isFreed) {
+            Signal signal = Signal.newBuilder()
+                    .setType(Signal.Type.SUPERSEDE)
+                    .setAttempt(scenario.getReservation("new").getAttempt())
+                    .build();
+            base.federation
+                    .getNetwork()
+                    .deliver(
+                            new Envelope("t", "d3", signal),
+                            base.federation.getDomain("d3").getLeader());
+            base.runForMs(100);
+        }
+        base.stop("t");
+        base.dropSignals("d2", "d3", Signal.Type.SUPERSEDE);
+
+        scenario.writeOff("d0", "t");
+        if (failsOver) {
+            base.getGroup("d0").electLeader(0);
+        }
+        base.runForMs(20_000);
+
+        Reservation old = scenario.getReservation("old");
+        assertThat(old.getPhase()).isEqualTo(isFreed ? Reservation.Phase.RELEASED : Reservation.Phase.CONFIRMED);
+        assertThat(Reservations.isTerminated(old)).isEqualTo(isFreed);
+        assertThat(scenario.getReservation("new").getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+    }
+}
