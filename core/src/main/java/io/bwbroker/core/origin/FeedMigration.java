@@ -73,7 +73,9 @@ final class FeedMigration {
     void lockFeeds(Collection<Reservation> openRows) {
         for (Reservation row : List.copyOf(openRows)) {
             if (LegacyMembers.lacksFeed(row) && row.getPhase() != Reservation.Phase.RELEASING) {
-                log.append(LogRecord.newBuilder().addRelatedReservations(assignFeed(row)));
+                log.append(LogRecord.newBuilder()
+                        .addRelatedReservations(assignFeed(row))
+                        .setSkipsDeposit(true));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.core.origin;
 
 import com.google.common.collect.Maps;
+import io.bwbroker.core.model.feed.Deposits;
 import io.bwbroker.core.model.feed.FeedEditor;
 import io.bwbroker.core.model.feed.FeedPlanner;
 import io.bwbroker.core.model.feed.FeedReplay;
@@ -235,11 +236,18 @@ final class FeedRepair {
                 || storedFeedsById.values().stream()
                         .anyMatch(feed -> feed.getDeleted()
                                 || (mayBeDeleted && feed.getReleased() && feed.getChangedMs() > 0)
-                                || feed.getRecoveredIntentMs() > 0
-                                || feed.getReducedIntentMs() > 0);
+                                || hasRecoveredSettings(feed));
     }
 
-    private static Feed mergeFeeds(Feed stored, FeedState state, List<FeedRevision> revisions, boolean keepsIntent) {
+    private boolean hasRecoveredSettings(Feed feed) {
+        return feed.getRecoveredIntentMs() > 0
+                || feed.getReducedIntentMs() > 0
+                || Deposits.getRow(history.view()::get, StoreKeys.createFeedKey(customer, feed.getFeedId()))
+                                .getDepositId()
+                        != 0;
+    }
+
+    private Feed mergeFeeds(Feed stored, FeedState state, List<FeedRevision> revisions, boolean keepsIntent) {
         Feed replayed = state.feed();
         Feed.Builder feed = stored.toBuilder()
                 .clearRequestIds()
@@ -257,8 +265,7 @@ final class FeedRepair {
             feed.setChangedBy(replayed.getChangedBy()).clearLabels().putAllLabels(replayed.getLabelsMap());
         }
         // A recovery returns no revision, so the stored limit may be that of one.
-        if (stored.getRecoveredIntentMs() == 0
-                && stored.getReducedIntentMs() == 0
+        if (!hasRecoveredSettings(stored)
                 && revisions.stream()
                         .noneMatch(revision -> revision.hasMaxPriceMicros()
                                 || revision.getClearedFieldsList().contains("max_price_micros"))) {
