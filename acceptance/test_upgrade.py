@@ -4,9 +4,11 @@ import json
 import re
 import tarfile
 import unittest
+from signal import SIGKILL
 from unittest import mock
 
 from acceptance import second_customer
+from acceptance.cluster import signal_nodes
 from acceptance.release_data import (
     CREATION_TIME_S,
     FIRST_RELEASE,
@@ -151,6 +153,29 @@ class UpgradeTest(unittest.TestCase):
         self.assert_retries_and_tokens()
         self.assert_release_features()
         self.assert_further_bookings()
+
+
+class ReleaseWithoutReceiptsTest(unittest.TestCase):
+    def test_restore_recovers_a_release_from_after_the_upgrade(self):
+        cluster = ReleaseCluster(CREATION_TIME_S + HOUR_S)
+        self.addCleanup(cluster.close)
+        with tarfile.open(get_archive_file(FIRST_RELEASE)) as archive:
+            archive.extractall(cluster.work_directory)
+        cluster.renew_certificates()
+        cluster.start_nodes()
+        north = cluster.domains["north"]
+        backup_file = cluster.work_directory / "upgraded.backup"
+        cluster.check_command("carrier", "backup", backup_file, "--domain", "north")
+        released = north.call_until_final("DELETE", "stored-active").body
+        signal_nodes(cluster.list_nodes("north"), SIGKILL)
+
+        cluster.check_command("carrier", "restore", backup_file, "--replace-data", "--domain", "north")
+        cluster.start_nodes()
+        cluster.check_command("carrier", "resume", "--domain", "north")
+
+        recovered = north.call_until_final("GET", "stored-active").body
+        self.assertEqual((recovered["state"], recovered["hops"]), ("released", released["hops"]))
+        cluster.check_command("reconcile")
 
 
 class SecondReleaseUpgradeTest(UpgradeTest):

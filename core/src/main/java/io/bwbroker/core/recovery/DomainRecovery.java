@@ -283,7 +283,8 @@ final class DomainRecovery {
     }
 
     /** Returns false if this domain may lack {@code record}, and cannot verify it. */
-    private boolean adoptRecord(String neighbourId, BorderRecord record) {
+    private boolean adoptRecord(String neighbourId, BorderRecord received) {
+        BorderRecord record = records.addMissingReceipt(received, adopter.log());
         if (record.hasDepositChunk()) {
             return deposits.adoptChunk(record.getDepositChunk(), local -> adoptRecord(neighbourId, local));
         }

@@ -91,7 +91,8 @@ final class RollbackDetector {
         for (BorderRecord record : Iterables.concat(
                 Iterables.limit(evidence.getRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT),
                 Iterables.limit(evidence.getDeferredRecordsList(), RecentAttemptRecords.MAX_ATTEMPT_RECORD_COUNT))) {
-            if (examineRecord(neighbourId, records.verifyRecord(record, neighbourId))) {
+            if (examineRecord(
+                    neighbourId, records.verifyRecord(records.addMissingReceipt(record, adopter.log()), neighbourId))) {
                 return;
             }
         }
