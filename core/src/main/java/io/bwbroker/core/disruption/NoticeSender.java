@@ -55,8 +55,14 @@ public final class NoticeSender {
         /** {@code replacementId} is {@code Signal.replaced_by}. */
         void onNoted(String replacementId) {}
 
-        /** The origin has no outcome for the request yet. The notice goes on. */
-        void onRequestPending() {}
+        /** The origin waits for the outcome of the request or, unless {@code requestPending}, of a change. The notice goes on. */
+        void onDeferred(boolean requestPending) {}
+
+        /** Ends the notice, because the origin has answered. */
+        final void markAnswered() {
+            notices.remove(getKey());
+            complete();
+        }
 
         /** Replaces an earlier notice of the same outage. If an equal one has stalled, the work that follows from that is started again. */
         final void start() {
@@ -215,7 +221,7 @@ public final class NoticeSender {
                 : local.index();
     }
 
-    /** A termination is credited without the origin if that is silent, so the last domain keeps the outages too. Nobody answers the copy. */
+    /** A write-off is credited without the origin, so the last domain keeps the outages too. Nobody answers the copy. */
     private void relayOutageCopy(LocalAttempt local, Disruption outage) {
         if (!local.isLast()) {
             environment.sendSignal(
@@ -251,16 +257,20 @@ public final class NoticeSender {
                     local.getUpstreamDomain(),
                     createSignal(Signal.Type.DISRUPTED, local, disruption).build());
         } else if (recording.getAsBoolean()) {
-            Runnable onDeferred = () ->
-                    relayAnswer(local, disruption.toBuilder().setDeferred(true).build(), "");
+            // An earlier release drops both flags, and ignores the answer only because its end differs from the
+            // notice's.
+            Runnable onDeferred = () -> relayAnswer(
+                    local,
+                    disruption.toBuilder()
+                            .clearEndS()
+                            .setDeferred(true)
+                            .setUnconfirmed(origin.isPending(local))
+                            .build(),
+                    "");
             origin.recordDisruption(local, disruption, onDeferred, replacementId -> {
                 verifier.onNoticeRecorded(local, disruption);
                 relayAnswer(local, disruption, replacementId);
             });
-            if (Disruptions.isTermination(disruption) && !disruption.getUnconfirmed() && origin.isPending(local)) {
-                // An earlier release ignores an answer that differs from its notice.
-                relayAnswer(local, disruption.toBuilder().setUnconfirmed(true).build(), "");
-            }
         }
     }
 
@@ -281,11 +291,8 @@ public final class NoticeSender {
         NoticeKey key = new NoticeKey(local, disruption);
         Notice notice = notices.get(key);
         if (notice != null && notice.disruption.equals(disruption)) {
-            notices.remove(key);
-            notice.complete();
+            notice.markAnswered();
             scheduler.enqueue(() -> notice.onNoted(replacementId));
-        } else if (notice != null && disruption.getUnconfirmed()) {
-            notice.onRequestPending();
         }
     }
 
@@ -296,7 +303,10 @@ public final class NoticeSender {
                         streamOtherVersions(disruption).map(Outage::getSerial))
                 .map(serial -> notices.get(new NoticeKey(local.key(), state.getDomainId(), serial)))
                 .filter(Objects::nonNull)
-                .forEach(Notice::markDeferred);
+                .forEach(notice -> {
+                    notice.markDeferred();
+                    notice.onDeferred(disruption.getUnconfirmed());
+                });
     }
 
     /** Returns the outage that a {@code PUT} has declared in place of {@code disruption}, if that affects {@code local}. */

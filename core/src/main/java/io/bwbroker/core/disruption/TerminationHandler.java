@@ -63,10 +63,17 @@ public final class TerminationHandler {
             }
         }
 
-        /** A write-off may yet end the request, after which nothing may stay charged. */
+        /**
+         * A write-off may yet end a pending request, after which nothing may stay charged. A decided replacement comes first, so the
+         * timeout of the origin starts again.
+         */
         @Override
-        void onRequestPending() {
-            requestPending = true;
+        void onDeferred(boolean pending) {
+            requestPending |= pending;
+            if (!pending && !Disruptions.isWriteOff(disruption)) {
+                markAnswered();
+                reader.scheduler().schedule(Outbox.MIN_INTERVAL_MS, () -> execute(termination));
+            }
         }
 
         @Override

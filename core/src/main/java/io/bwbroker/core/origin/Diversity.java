@@ -72,6 +72,12 @@ final class Diversity {
         if (named != null && member.getRequest().hasDiverseFrom() && Reservations.wasConfirmed(named)) {
             candidates.add(Map.entry(Reservations.getRoute(named), List.of(named)));
         }
+        if (member.getRequest().getReroute()) {
+            // It does not wait for a stalled commit, whose route is decided.
+            feeds.listOpenRequests(member.getCustomer(), member.getFeedId()).stream()
+                    .filter(Reservations::isCommitting)
+                    .forEach(stalled -> candidates.add(Map.entry(Reservations.getRoute(stalled), List.of(stalled))));
+        }
         // A customer's own replacement on a fixed path goes ahead, and leaves the backups behind.
         boolean avoidsBackups =
                 member.hasIntent() || !Requests.getEffective(member).hasPath();

@@ -151,6 +151,13 @@ final class Feeds {
         return feed;
     }
 
+    /** Returns the requests without an outcome that change a feed. */
+    List<Reservation> listOpenRequests(String customer, String feedId) {
+        return state.listUndecidedChanges(StoreKeys.createFeedKey(customer, feedId)).stream()
+                .map(key -> Objects.requireNonNull(log.findReservation(key)))
+                .toList();
+    }
+
     /** Returns the row of a feed, without its labels and reservations. */
     @Nullable
     Feed findRow(String customer, String feedId) {

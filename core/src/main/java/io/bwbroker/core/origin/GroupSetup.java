@@ -130,6 +130,17 @@ final class GroupSetup {
             }
         }
 
+        /** Refusals count as progress, but must not keep the holds of the siblings. In the next round this member precedes them. */
+        @Override
+        void checkAttempts(long nowMs) {
+            if (voteCount > 0 && nowMs - lastVoteMs >= 2 * Limits.DEADLINE_MS) {
+                moveToFront(slot);
+                restartAfter(0);
+            } else {
+                super.checkAttempts(nowMs);
+            }
+        }
+
         @Override
         void finishHeld(Transaction.Vote vote) {
             slot.setup = null;

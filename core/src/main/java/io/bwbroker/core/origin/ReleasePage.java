@@ -61,7 +61,11 @@ final class ReleasePage {
     }
 
     private Reservation beginRelease(Reservation booked, PendingRelease release) {
-        Reservation.Builder row = Release.begin(log, booked, feeds.getNowS());
+        // As for a replacement, so that the duration of the commit does not change the cost that the limits have
+        // admitted.
+        long releasedAtS =
+                release.hasGroupRelease() ? release.getGroupRelease().getArrivalMs() / 1000 : feeds.getNowS();
+        Reservation.Builder row = Release.begin(log, booked, releasedAtS);
         if (release.hasGroupRelease()) {
             row.setGroupRelease(
                     release.getGroupRelease().toBuilder().setCreditMicros(Reservations.sumCreditsMicros(row)));

@@ -30,11 +30,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -343,16 +343,23 @@ final class Rerouter {
 
     /** Returns null while a transaction changes the feed. The next pass visits it again. */
     private @Nullable FeedState findUnlocked(FeedWatch watch) {
-        FeedState feed =
-                listOpenChanges(watch.getCustomer(), watch.getFeedId()).stream().allMatch(this::isStalledCommit)
-                        ? FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId())
-                        : null;
-        return feed == null || coordinator.resumeRecoveredMembers(feed) != null ? null : feed;
+        FeedState feed = FeedState.findStored(log::find, watch.getCustomer(), watch.getFeedId());
+        if (feed == null
+                || (coordinator.resumeRecoveredMembers(feed) != null
+                        && feed.feed().getPendingReleasesCount() > 0)) {
+            return null;
+        }
+        return listOpenChanges(feed).stream().allMatch(this::isStalledCommit) ? feed : null;
     }
 
-    private List<Reservation> listOpenChanges(String customer, String feedId) {
-        return coordinator.getState().listUndecidedChanges(StoreKeys.createFeedKey(customer, feedId)).stream()
-                .map(key -> Objects.requireNonNull(log.findReservation(key)))
+    /** Includes the commits that a recovery has returned. */
+    private List<Reservation> listOpenChanges(FeedState feed) {
+        return Stream.concat(
+                        feeds
+                                .listOpenRequests(
+                                        feed.feed().getCustomer(), feed.feed().getFeedId())
+                                .stream(),
+                        feed.reservations().stream().filter(Reservations::isCommitting))
                 .toList();
     }
 
@@ -364,21 +371,25 @@ final class Rerouter {
                 && scheduler.getMonotonicMs() - member.getTransaction().getStartMs() >= 2 * Limits.DEADLINE_MS;
     }
 
-    private boolean isReleasedByOpenGroup(Reservation old) {
-        return listOpenChanges(old.getCustomer(), Reservations.getFeedId(old)).stream()
+    /** Returns the request IDs that the open changes of {@code feed} release without a replacement. */
+    private Set<String> collectReleasedIds(FeedState feed) {
+        return listOpenChanges(feed).stream()
                 .map(Reservation::getGroupId)
                 .distinct()
-                .flatMap(groupId ->
-                        Stream.ofNullable(log.findGroup(StoreKeys.createGroupKey(old.getCustomer(), groupId))))
-                .anyMatch(group -> group.getReleasedRequestIdsList().contains(old.getRequestId()));
+                .flatMap(groupId -> Stream.ofNullable(
+                        log.findGroup(StoreKeys.createGroupKey(feed.feed().getCustomer(), groupId))))
+                .flatMap(group -> group.getReleasedRequestIdsList().stream())
+                .collect(Collectors.toSet());
     }
 
     private @Nullable Reservation findCandidate(FeedState feed, Set<String> triedIds) {
         FeedPlanner planner = new FeedPlanner(feed, feeds.getNowS());
+        Set<String> releasedIds = collectReleasedIds(feed);
         return planner.listRerouteCandidates().stream()
-                .filter(old -> !triedIds.contains(old.getRequestId())
+                .filter(old -> Reservations.isBooked(old)
+                        && !triedIds.contains(old.getRequestId())
                         && coordinator.getState().findUndecidedReplacement(old) == null
-                        && !isReleasedByOpenGroup(old)
+                        && !releasedIds.contains(old.getRequestId())
                         && !failures.mustFail(planner, old))
                 .findFirst()
                 .orElse(null);
@@ -396,7 +407,7 @@ final class Rerouter {
 
     /** Clocks that have jumped ahead must not end a reservation, and a stalled commit may still replace it. */
     private List<Reservation> listEnded(FeedState feed) {
-        if (!listOpenChanges(feed.feed().getCustomer(), feed.feed().getFeedId()).isEmpty()) {
+        if (!listOpenChanges(feed).isEmpty()) {
             return List.of();
         }
         return feed.listBooked().stream()

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Reservations;
 import io.bwbroker.core.model.ledger.Disruptions;
+import io.bwbroker.core.model.store.StoreKeys;
 import io.bwbroker.proto.Disruption;
+import io.bwbroker.proto.Group;
 import io.bwbroker.proto.Refusal;
 import io.bwbroker.proto.Reservation;
 import java.util.Objects;
@@ -40,15 +42,28 @@ record TerminationRecorder(Coordinator coordinator) {
                 || (termination.getDomain().equals(local.getDomain())
                         && coordinator.getParticipant().findHold(local) != null);
         // A domain that had written off its upstream neighbour has kept the price of the time until then, and answers
-        // COMMIT. A group or replacement must still end, since its confirmation would release other reservations.
-        boolean mayCommit = reservation.getGroupId().isEmpty()
-                && !reservation.getRequest().hasReplaces()
+        // COMMIT. A transaction must still end if its confirmation would release other reservations.
+        boolean mayCommit = !releasesOthers(reservation)
                 && !Disruptions.isDownstreamWriteOff(termination, local.attempt())
                 && !termination.getUnconfirmed()
                 && termination.getStartS() > reservation.getStartS();
         if (member != null && ends && Disruptions.isWriteOff(termination) && !mayCommit) {
             member.getTransaction().writeOff(member, termination);
         }
+    }
+
+    private boolean releasesOthers(Reservation member) {
+        Group group = member.getGroupId().isEmpty()
+                ? null
+                : coordinator.getLog().findGroup(StoreKeys.createGroupKey(member.getCustomer(), member.getGroupId()));
+        return group == null
+                ? member.getRequest().hasReplaces()
+                : group.getReleasedRequestIdsCount() > 0
+                        || coordinator
+                                .getFeeds()
+                                .listReservations(group.getCustomer(), group.getRequestIdsList())
+                                .stream()
+                                .anyMatch(sibling -> sibling.getRequest().hasReplaces());
     }
 
     /** Refuses an undecided replacement of {@code reservation}. Returns false if one may be decided, and so comes first. */

@@ -206,7 +206,7 @@ public final class Participant implements NeighbourListener {
                 .toList();
     }
 
-    /** {@code listener} receives each written-off hold of which no downstream domain keeps anything. */
+    /** {@code listener} receives each written-off hold or terminated allocation of which no downstream domain keeps anything. */
     public void setAbortedListener(Consumer<LocalAttempt> listener) {
         abortedListener = listener;
     }
@@ -377,8 +377,12 @@ public final class Participant implements NeighbourListener {
             case COMMITTED -> commits.onCommitted(local);
             case RELEASE -> onRelease(local, signal);
             case RELEASED -> {
-                releases.onReleased(local, signal);
-                releasedListener.accept(local);
+                if (releases.onFreed(local, signal)) {
+                    abortedListener.accept(local);
+                } else if (!signal.getCreditDeferred()) {
+                    releases.onReleased(local, signal);
+                    releasedListener.accept(local);
+                }
             }
             case SUPERSEDE -> {
                 releases.onSupersede(local);

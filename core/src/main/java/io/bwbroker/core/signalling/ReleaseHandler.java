@@ -65,23 +65,24 @@ record ReleaseHandler(
         Hold replacement = signal.hasReplacementAttempt()
                 ? findNamedReplacement(hold, signal.getReplacementAttempt())
                 : findCommittedReplacement(hold);
-        AttemptRecord.Builder released =
-                attemptRecord.toBuilder().setReleasedAtS(selectReleaseTimeS(local, hold, signal, replacement));
+        AttemptRecord.Builder released = attemptRecord.toBuilder()
+                .setReleasedAtS(selectReleaseTimeS(local, hold, signal))
+                .setCreditDeferred(signal.getCreditDeferred());
         if (signal.hasReplacementAttempt()) {
-            released.setReplacementAttempt(signal.getReplacementAttempt());
+            released.setReplacementAttempt(signal.getReplacementAttempt()).setReplacementVerified(replacement != null);
         }
         List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, replacement == null);
         continueRelease(
                 local, freeAllocation(local, released, disruptions, signal.getReceiptsList(), replacement, record));
     }
 
-    /** The time of a takeover is also the start of a charge, and that of a write-off is in the upstream ledgers, so no delay changes them. */
-    private long selectReleaseTimeS(LocalAttempt local, Hold hold, Signal signal, @Nullable Hold replacement) {
+    /** The time of a write-off is in the upstream ledgers, so no delay changes it. A reconciliation reports the claimed disruption. */
+    private long selectReleaseTimeS(LocalAttempt local, Hold hold, Signal signal) {
         long claimedS = signal.getReleasedAtS();
         long boundedS = clockGuard.boundEventTimeS(claimedS);
-        boolean fixed = !signal.getReplacementAttempt().isEmpty()
-                || (replacement != null && replacement.getBillingTimeS() == claimedS)
-                || signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff);
+        boolean fixed = signal.getDisruptionsList().stream().anyMatch(Disruptions::isWriteOff)
+                && (claimedS >= local.getEndS()
+                        || Disruptions.affectInterval(signal.getDisruptionsList(), local.getStartS(), local.getEndS()));
         if (local.isOrigin()
                 || boundedS == claimedS
                 || (fixed && claimedS >= hold.getBillingTimeS() && claimedS < boundedS)) {
@@ -98,7 +99,9 @@ record ReleaseHandler(
     private List<Disruption> collectDisruptions(
             LocalAttempt local, AttemptRecord released, Signal signal, boolean terminable) {
         List<Disruption> disruptions = new ArrayList<>(Disruptions.listDisruptions(signal));
-        if (!signal.hasReplacementAttempt() && disruptions.stream().anyMatch(Disruptions::isTermination)) {
+        if (!signal.hasReplacementAttempt()
+                && !signal.getCreditDeferred()
+                && disruptions.stream().anyMatch(Disruptions::isTermination)) {
             disruptions.addAll(released.getOutageCopiesList());
         }
         Allocation allocation = released.getHold().getAllocation();
@@ -218,8 +221,12 @@ record ReleaseHandler(
         if (!attemptRecord.hasReleasedAtS()) {
             AttemptRecord.Builder released = attemptRecord.toBuilder()
                     .setReleasedAtS(clockGuard.boundEventTimeS(termination.getStartS()))
-                    .setAwaitsUpstreamRelease(true);
-            Signal signal = Signal.newBuilder().addDisruptions(termination).build();
+                    .setAwaitsUpstreamRelease(true)
+                    .setCreditDeferred(!Disruptions.isWriteOff(termination));
+            Signal signal = Signal.newBuilder()
+                    .addDisruptions(termination)
+                    .setCreditDeferred(released.getCreditDeferred())
+                    .build();
             List<Disruption> disruptions = collectDisruptions(local, released.build(), signal, /* terminable= */ true);
             attemptRecord = freeAllocation(local, released, disruptions, List.of(), null, LogRecord.newBuilder());
         } else if (attemptRecord.getCreditPending() && Disruptions.isWriteOff(termination)) {
@@ -252,6 +259,11 @@ record ReleaseHandler(
             sendReleased(local, attemptRecord);
         } else if (awaitsOutcome(local, attemptRecord, writeOff != null)) {
             return;
+        } else if (isCreditDeferred(local, attemptRecord)) {
+            if (local.isLast() || writeOff != null || isBorderClosed(local.getDownstreamDomain())) {
+                sendFreed(local, attemptRecord);
+                return;
+            }
         } else if (writeOff != null) {
             presumeCredits(
                     local,
@@ -261,7 +273,8 @@ record ReleaseHandler(
         } else if (local.isLast()) {
             appendCredit(local, attemptRecord, Signal.getDefaultInstance());
         } else if (isBorderClosed(local.getDownstreamDomain())) {
-            presumeCredits(local, attemptRecord);
+            presumeCredits(
+                    local, attemptRecord.toBuilder().setReleasePresumed(true).build());
             return;
         }
         if (!local.isLast() && writeOff == null) {
@@ -280,22 +293,67 @@ record ReleaseHandler(
 
     /** Only the origin knows whether a request behind a written-off neighbour ends with 410, and so whether its credit is the whole price. */
     private boolean awaitsOutcome(LocalAttempt local, AttemptRecord pending, boolean writtenOff) {
-        if (!pending.getAwaitsUpstreamRelease()
-                || sender.findWriteOff(local.getUpstreamDomain(), pending.getHold()) != null
-                || pending.getDisruptionsList().stream().anyMatch(Disruption::getUnconfirmed)) {
+        Termination termination = findOpenTermination(local, pending);
+        return termination != null
+                && mayHearFromOrigin(local, pending)
+                && (writtenOff || Disruptions.isDownstreamWriteOff(termination.getDisruption(), local.attempt()));
+    }
+
+    /** Only the origin knows the outages and the outcome of a reservation that a carrier has terminated without it. */
+    private boolean isCreditDeferred(LocalAttempt local, AttemptRecord released) {
+        return released.getCreditPending()
+                && released.getCreditDeferred()
+                && mayHearFromOrigin(local, released)
+                && (!released.getAwaitsUpstreamRelease() || findOpenTermination(local, released) != null);
+    }
+
+    /** Returns whether a {@code RELEASE} from the origin can still arrive and raise the credit. */
+    private boolean mayHearFromOrigin(LocalAttempt local, AttemptRecord pending) {
+        return sender.findWriteOff(local.getUpstreamDomain(), pending.getHold()) == null
+                && pending.getDisruptionsList().stream().noneMatch(Disruption::getUnconfirmed);
+    }
+
+    /** Returns the termination by which this domain has released {@code pending}, until the origin answers it. */
+    private @Nullable Termination findOpenTermination(LocalAttempt local, AttemptRecord pending) {
+        Termination termination =
+                pending.getAwaitsUpstreamRelease() ? log.findTermination(local.getReservationId()) : null;
+        return termination != null
+                        && !termination.getComplete()
+                        && termination.getAttempt().equals(local.key())
+                ? termination
+                : null;
+    }
+
+    /** Answers a {@code RELEASE} with {@code credit_deferred}. */
+    private void sendFreed(LocalAttempt local, AttemptRecord pending) {
+        if (!pending.getAwaitsUpstreamRelease()) {
+            Signal freed = createSignal(Signal.Type.RELEASED, local)
+                    .setCreditDeferred(true)
+                    .addAllReceipts(sender.limitReceipts(local, pending.getReleaseReceiptsList()))
+                    .build();
+            log.runWhenAllDurable(() -> sender.sendUpstream(local, freed));
+        }
+    }
+
+    /** Returns true if the credit is deferred, so that {@code answer} shows only that the downstream domains have freed their allocations. */
+    boolean onFreed(LocalAttempt local, Signal answer) {
+        AttemptRecord pending = log.findAttemptRecord(local.key());
+        if (pending == null || !isCreditDeferred(local, pending)) {
             return false;
         }
-        Termination termination = log.findTermination(local.getReservationId());
-        return termination != null
-                && !termination.getComplete()
-                && termination.getAttempt().equals(local.key())
-                && (writtenOff || Disruptions.isDownstreamWriteOff(termination.getDisruption(), local.attempt()));
+        sendFreed(
+                local,
+                storeIfChanged(
+                        pending,
+                        addReceipts(local, pending, answer.getReceiptsList()).build()));
+        return true;
     }
 
     private void sendRelease(LocalAttempt local, AttemptRecord released) {
         Signal.Builder signal = Disruptions.addDisruptions(
                         createSignal(Signal.Type.RELEASE, local), released.getDisruptionsList())
                 .setReleasedAtS(released.getReleasedAtS())
+                .setCreditDeferred(isCreditDeferred(local, released))
                 .addAllReceipts(sender.limitReceipts(local, released.getReleaseReceiptsList()));
         if (released.hasReplacementAttempt()) {
             signal.setReplacementAttempt(released.getReplacementAttempt());
@@ -343,8 +401,12 @@ record ReleaseHandler(
         // A recovery may not have returned the attempt record yet.
         if (attemptRecord != null && attemptRecord.hasHold() && !attemptRecord.hasReleasedAtS()) {
             AttemptRecord.Builder released = attemptRecord.toBuilder()
-                    .setReleasedAtS(hold.getBillingTimeS())
+                    .setReleasedAtS(
+                            old.isOrigin()
+                                    ? hold.getBillingTimeS()
+                                    : clockGuard.boundEventTimeS(hold.getBillingTimeS()))
                     .setReplacementAttempt(hold.getAttempt())
+                    .setReplacementVerified(true)
                     .setCreditPending(true);
             freeAllocation(
                     old, released, hold.getContext().getDisruptionsList(), List.of(), hold, LogRecord.newBuilder());
@@ -362,7 +424,8 @@ record ReleaseHandler(
                     Disruptions.listDisruptions(signal),
                     local.attempt(),
                     local.isOrigin() ? attemptRecord.getReleasedAtS() : 0);
-            appendCredit(local, Billing.mergeDisruptions(attemptRecord, reported), signal);
+            AttemptRecord merged = Billing.mergeDisruptions(attemptRecord, reported);
+            appendCredit(local, Takeovers.applyAttestation(merged, local.getDomain(), signal.getTakeoverS()), signal);
         } else {
             sendReleased(local, clearPresumption(local, attemptRecord, signal.getReceiptsList()));
         }
@@ -437,6 +500,7 @@ record ReleaseHandler(
                             createSignal(Signal.Type.RELEASED, local), credited.getDisruptionsList())
                     .addAllReleaseTimesS(Billing.listReleaseTimesS(credited))
                     .addAllExtraCreditsMicros(credited.getExtraCreditsMicrosList())
+                    .setTakeoverS(Takeovers.getAttestedTimeS(credited))
                     .addAllReceipts(sender.limitReceipts(local, credited.getReleaseReceiptsList()))
                     .build();
             log.runWhenAllDurable(() -> sender.sendUpstream(local, released));
@@ -454,9 +518,13 @@ record ReleaseHandler(
                     released,
                     updated.clearDisruptions().addAllDisruptions(merged).build());
         }
-        if (signal.hasReplacementAttempt()) {
+        if (signal.hasReplacementAttempt() && released.getReplacementAttempt().isEmpty()) {
             updated.setReplacementAttempt(signal.getReplacementAttempt());
+        } else if (signal.hasReplacementAttempt()
+                && !signal.getReplacementAttempt().equals(released.getReplacementAttempt())) {
+            updated.clearReplacementVerified();
         }
+        updated.setCreditDeferred(released.getCreditDeferred() && signal.getCreditDeferred());
         List<Disruption> disruptions = collectDisruptions(local, released, signal, /* terminable= */ false);
         return storeIfChanged(released, Billing.mergeDisruptions(updated.build(), disruptions));
     }
@@ -492,12 +560,15 @@ record ReleaseHandler(
         if (replacement != null) {
             released.addExtraCreditsMicros(replacement.getReplacement().getCreditMicros());
         }
-        boolean pending = released.getCreditPending() || !local.isLast();
+        boolean pending = released.getCreditPending() || released.getCreditDeferred() || !local.isLast();
         AttemptRecord attemptRecord = Billing.mergeDisruptions(
                 released.setCreditPending(pending)
                         .addAllReleaseReceipts(sender.limitReceipts(local, receipts))
                         .build(),
                 disruptions);
+        if (replacement != null) {
+            attemptRecord = Billing.addTakeoverCredit(attemptRecord, replacement.getAttempt());
+        }
         // The last domain's receipt proves its credit.
         if (!pending || !local.isLast()) {
             ReleaseReceipt receipt = (local.isOrigin()

@@ -92,7 +92,10 @@ final class Findings {
             if (hold.getDownstreamDomain().equals(border.getNeighbourId())) {
                 AttemptRecord attemptRecord = history.findAttemptRecord(hold.getAttempt());
                 long releasedAtS = Objects.requireNonNull(attemptRecord).getReleasedAtS();
-                if (border.isInPeriod(releasedAtS) && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
+                // A deferred credit waits for the origin, and not for this neighbour.
+                if (!attemptRecord.getCreditDeferred()
+                        && border.isInPeriod(releasedAtS)
+                        && nowS - releasedAtS >= Border.MAX_RELEASE_DELAY.toSeconds()) {
                     addFinding(Finding.Type.PENDING_CREDIT, hold, nowS - releasedAtS);
                 }
             }

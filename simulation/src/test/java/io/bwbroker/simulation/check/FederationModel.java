@@ -149,7 +149,8 @@ public final class FederationModel implements Observer {
             case RELEASED ->
                 attemptRecord != null
                         && (attemptRecord.hasHold()
-                                ? attemptRecord.hasReleasedAtS() && !attemptRecord.getCreditPending()
+                                ? attemptRecord.hasReleasedAtS()
+                                        && (signal.getCreditDeferred() || !attemptRecord.getCreditPending())
                                 : attempt.getDomainsList().stream().anyMatch(writtenOffIds::contains));
             case ABORT ->
                 !isHonest(attempt)

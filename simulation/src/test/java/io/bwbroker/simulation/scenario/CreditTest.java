@@ -6,15 +6,19 @@ import static io.bwbroker.simulation.scenario.WriteOffScenario.createReplacement
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.ImmutableMap;
+import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.FeedRevision;
 import io.bwbroker.proto.GroupStatus;
 import io.bwbroker.proto.Hop;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Reservation;
+import io.bwbroker.proto.ReservationRequest;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.check.CheckedClient;
 import io.bwbroker.simulation.federation.Envelope;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +49,8 @@ class CreditTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void delayedCommitKeepsTheTimeOfTheTakeover(boolean movesPath) {
+    void delayedCommitChargesNoSecondTwice(boolean movesPath) {
+        removeTiers();
         scenario.reserve("old", scenario.createRequest(-60));
         base.federation
                 .getNetwork()
@@ -56,11 +61,61 @@ class CreditTest {
 
         deliverAllSignals();
 
+        long takeoverS = scenario.getReservation("new").getStartS();
         for (String domainId : CHAIN) {
-            assertThat(scenario.listCredits(domainId, "old"))
-                    .extracting(LedgerEntry::getBillingTimeS)
-                    .containsExactly(scenario.getReservation("new").getStartS());
+            LedgerEntry credit = scenario.listCredits(domainId, "old").getFirst();
+            long feeMicros = scenario.listCharges(domainId, "new").isEmpty() ? 0 : getFeeMicros(domainId);
+            long unusedS = scenario.getReservation("old").getEndS() - takeoverS;
+            assertThat(credit.getAmountMicros())
+                    .as(domainId)
+                    .isCloseTo(feeMicros + scenario.computeUsageMicros(domainId, unusedS), within(1L));
+            assertThat(credit.getBillingTimeS())
+                    .as(domainId)
+                    .isEqualTo(domainId.equals("d0") ? takeoverS : credit.getTimeMs() / 1000);
         }
+    }
+
+    @Test
+    void falseReplacementBackdatesNoRefund() {
+        removeTiers();
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
+        base.runForMs(1_800_000);
+        Signal release = Signal.newBuilder()
+                .setType(Signal.Type.RELEASE)
+                .setAttempt(feed.getAttempt())
+                .setReleasedAtS(feed.getStartS())
+                .setReplacementAttempt(Envelope.parseAttempt(feed.getAttempt()).toBuilder()
+                        .setDomains(1, "t")
+                        .build()
+                        .toByteString())
+                .build();
+        long unusedS = feed.getEndS() - scenario.getNowS();
+
+        base.federation
+                .getNetwork()
+                .deliver(
+                        new Envelope("d0", "d1", release),
+                        base.federation.getDomain("d1").getLeader());
+
+        base.runForMs(100);
+        for (String domainId : CHAIN.subList(1, CHAIN.size())) {
+            assertThat(scenario.listCredits(domainId, "feed").getFirst().getAmountMicros())
+                    .isCloseTo(scenario.computeUsageMicros(domainId, unusedS), within(1L));
+        }
+    }
+
+    @Test
+    void reservationThatEndsDuringAStalledReplacementIsReleasedAtTheTakeover() {
+        Reservation old = scenario.reserve("old", scenario.createRequest(-600).setDurationS(615));
+        scenario.declareOutage("d3", "cut", "d3-destination", old.getStartS(), old.getStartS() + 1);
+        base.dropSignals("d1", "d2", Signal.Type.COMMIT);
+        scenario.startRequest("new", createReplacement("old").setDurationS(1_200));
+        base.runForMs(25_000);
+
+        deliverAllSignals();
+
+        assertThat(scenario.getReservation("old").getReplacedBy()).isEqualTo("new");
+        assertDeliveredTime("old", scenario.getReservation("new").getStartS() - old.getStartS() - 1);
     }
 
     @Test
@@ -137,6 +192,117 @@ class CreditTest {
         assertDeliveredTime("feed", deliveredS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void terminationWithoutTheOriginNeedsNoCopyOfAnOutage(boolean receivesDeclaration) {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(-600));
+        if (!receivesDeclaration) {
+            base.dropSignals("d2", "d3", Signal.Type.NOTED);
+        }
+        scenario.declareOutage("d0", "cut", "d0-source", feed.getStartS(), feed.getEndS());
+        base.dropSignals("d2", "d3", Signal.Type.NOTED);
+        long repairS = scenario.getNowS();
+        scenario.withdrawOutage("d0", "cut");
+        base.runForMs(30_000);
+        base.stop("d0");
+        long deliveredS = scenario.getNowS() - repairS;
+
+        base.await(scenario.startTermination("d1", "feed"));
+
+        assertThat(scenario.getHistory("d3")
+                        .findAttemptRecord(feed.getAttempt())
+                        .hasReleasedAtS())
+                .isTrue();
+        scenario.restart("d0");
+        assertDeliveredTime("feed", deliveredS);
+    }
+
+    @Test
+    void requestThatIsTerminatedWithoutTheOriginAndThenWrittenOffIsCreditedInFull() {
+        base.dropSignals("d0", "t", Signal.Type.COMMIT);
+        startGroup(scenario.createRequest(-600));
+        base.stop("t");
+        base.stop("d0");
+        base.await(scenario.startTermination("d2", "feed"));
+        base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        scenario.restart("d0");
+
+        scenario.writeOff("d0", "t");
+
+        deliverAllSignals();
+        assertThat(scenario.getReservation("feed").getNeverConfirmed()).isTrue();
+        assertDeliveredTime("feed", 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupOfAWrittenOffOriginIsConfirmedUnlessItReplaces(boolean replaces) {
+        scenario.reserve(
+                "old",
+                scenario.createRequest(-600).setDestination("d0-destination").clearPath());
+        base.dropSignals("d1", "d0", Signal.Type.COMMITTED);
+        startGroup(replaces ? scenario.createRequest(-600).setReplaces("old") : scenario.createRequest(-600));
+        base.stop("d0");
+        scenario.writeOff("d1", "d0");
+        scenario.restart("d0");
+
+        deliverAllSignals();
+
+        assertThat(scenario.getReservation("feed").getNeverConfirmed()).isEqualTo(replaces);
+        assertThat(scenario.getReservation("old").getPhase()).isEqualTo(Reservation.Phase.CONFIRMED);
+    }
+
+    @Test
+    void terminationWaitsForADecidedReplacement() {
+        Reservation old = scenario.reserve("old", scenario.createRequest(600));
+        base.dropSignals("d0", "t", Signal.Type.COMMIT);
+        scenario.startRequest("new", createReplacement("old").setPath(BYPASS_PATH));
+
+        base.await(scenario.startTermination("d2", "old"));
+
+        assertThat(scenario.getHistory("d2").findAttemptRecord(old.getAttempt()).hasReleasedAtS())
+                .isFalse();
+        base.stop("d0");
+        base.runForMs(2_000);
+        assertThat(scenario.getHistory("d2").findAttemptRecord(old.getAttempt()).hasReleasedAtS())
+                .isTrue();
+    }
+
+    @Test
+    void stalledRevisionReleasesAtItsArrival() {
+        scenario.reserve("feed", scenario.createRequest(-60));
+        scenario.reserve("backup", scenario.createRequest(-60).clearPath().setDiverseFrom("feed"));
+        base.dropSignals("d1", "d2", Signal.Type.COMMIT);
+        FeedRevision revision =
+                FeedRevision.newBuilder().setBackup(false).setExtendS(600).build();
+        scenario.<GroupStatus>startCall(
+                "d0",
+                (broker, callback) -> broker.reviseFeed(CheckedClient.CUSTOMER, "feed", "longer", revision, callback));
+        base.runForMs(12_000);
+
+        deliverAllSignals();
+
+        assertThat(scenario.listCredits("d3", "backup"))
+                .extracting(LedgerEntry::getBillingTimeS)
+                .containsExactly(scenario.getReservation("feed:longer").getArrivalMs() / 1000);
+    }
+
+    @Test
+    void plannedOutagesHideNoPresentOne() {
+        Reservation feed = scenario.reserve("feed", scenario.createRequest(0));
+        for (int index = 0; index < 64; index++) {
+            long startS = feed.getStartS() + 600 + 10L * index;
+            scenario.declareOutage("d3", "planned" + index, "d3-destination", startS, startS + 1);
+        }
+
+        scenario.declareOutage("d3", "cut", "d3-destination", feed.getStartS(), feed.getStartS() + 60);
+
+        assertThat(scenario.getReservation("feed").getDisruptionsList())
+                .extracting(Disruption::getStartS)
+                .hasSize(65)
+                .contains(feed.getStartS());
+    }
+
     /** The last outages of the longer series are adjacent, so that their hull has no gap. */
     @ParameterizedTest
     @ValueSource(ints = {14, 70})
@@ -172,6 +338,30 @@ class CreditTest {
 
         assertThat(scenario.getReservation("feed:longer").getStartS())
                 .isEqualTo(scenario.getReservation("feed").getReleasedAtS());
+    }
+
+    /** Starts a group of {@code request} as "feed", and a member on the bypass. */
+    private void startGroup(ReservationRequest.Builder request) {
+        Map<String, ReservationRequest> requests = ImmutableMap.of(
+                "feed",
+                request.build(),
+                "other",
+                scenario.createRequest(600).setPath(BYPASS_PATH).build());
+        scenario.<GroupStatus>startCall(
+                "d0",
+                (broker, callback) ->
+                        broker.reserveGroup(CheckedClient.CUSTOMER, "group", requests, Map.of(), callback));
+    }
+
+    private void removeTiers() {
+        CHAIN.forEach(id -> base.changeConfig(
+                id,
+                ConfigChange.newBuilder()
+                        .setSetTerms(base.federation.getSpec().editTerms(id).clearRefundTiers())));
+    }
+
+    private long getFeeMicros(String domainId) {
+        return base.federation.getSpec().editTerms(domainId).getPricing().getSetupFeeMicros();
     }
 
     private void deliverAllSignals() {

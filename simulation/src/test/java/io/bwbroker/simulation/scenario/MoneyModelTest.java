@@ -186,6 +186,7 @@ class MoneyModelTest {
     }
 
     private void withdrawOutage() {
+        scenario.base.dropSignals("d2", "d3", Signal.Type.NOTED);
         for (Outage.Builder outage : outages) {
             if (!outage.hasWithdrawnAtS()) {
                 outage.setWithdrawnAtS(scenario.getNowS());

@@ -277,6 +277,14 @@ class WriteOffTest {
 
         scenario.restart("d3");
 
+        assertThat(base.federation
+                        .getDomain("d3")
+                        .getLeader()
+                        .getBroker()
+                        .getLocalView()
+                        .listLinks())
+                .allMatch(link -> link.peakTotalMbps() == 0);
+        scenario.restart("d1");
         assertThat(base.getCounts("d3").getCreditCount()).isEqualTo(16);
     }
 

@@ -1,14 +1,19 @@
 package io.bwbroker.core.model.ledger;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.codec.OfferList;
+import io.bwbroker.core.model.codec.RecordCodec;
+import io.bwbroker.core.model.tariff.PricedParts;
 import io.bwbroker.core.model.tariff.Purchase;
 import io.bwbroker.proto.Allocation;
+import io.bwbroker.proto.Attempt;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Disruption;
 import io.bwbroker.proto.Hold;
 import io.bwbroker.proto.LedgerEntry;
 import io.bwbroker.proto.Offer;
+import io.bwbroker.proto.PricedPart.Block;
 import io.bwbroker.proto.Replacement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,14 +51,11 @@ public final class Billing {
     /** Returns {@code attemptRecord} with the extra credits of the domains that made {@code offers}, if it was disrupted. */
     public static AttemptRecord addDisruptionCredits(
             AttemptRecord attemptRecord, List<Offer> offers, long releasedAtS) {
-        Allocation allocation = attemptRecord.getHold().getAllocation();
         return isDisrupted(attemptRecord)
                 ? attemptRecord.toBuilder()
                         .clearExtraCreditsMicros()
                         .addAllExtraCreditsMicros(Lists.transform(
-                                offers,
-                                offer -> computeDisruptionCreditMicros(
-                                        offer, allocation, attemptRecord.getDisruptionsList(), releasedAtS)))
+                                offers, offer -> computeDisruptionCreditMicros(offer, attemptRecord, releasedAtS)))
                         .build()
                 : attemptRecord;
     }
@@ -81,11 +83,54 @@ public final class Billing {
      * Returns what a domain credits beyond its tiers for a disrupted reservation: with them, its setup fee and all undelivered
      * time. The share is rounded up, so that a route at the same rates costs the customer nothing more.
      */
-    private static long computeDisruptionCreditMicros(
-            Offer offer, Allocation allocation, List<Disruption> disruptions, long releasedAtS) {
-        long deliveredMicros = new Purchase(offer, allocation)
-                .computeUsageMicros(Disruptions.listDeliveredBlocks(allocation, disruptions, releasedAtS));
-        return offer.getPriceMicros() - deliveredMicros - computeRefundMicros(offer, allocation, releasedAtS);
+    private static long computeDisruptionCreditMicros(Offer offer, AttemptRecord attemptRecord, long releasedAtS) {
+        Allocation allocation = attemptRecord.getHold().getAllocation();
+        Purchase purchase = new Purchase(offer, allocation);
+        Block kept = getKeptBlock(purchase, parseAttempt(attemptRecord.getLateReplacement()));
+        List<Block> charged =
+                Disruptions.listDeliveredBlocks(allocation, attemptRecord.getDisruptionsList(), releasedAtS).stream()
+                        .flatMap(delivered ->
+                                PricedParts.subtractBlock(delivered, PricedParts.intersectBlocks(delivered, kept))
+                                        .stream())
+                        .toList();
+        return offer.getPriceMicros()
+                - purchase.computeUsageMicros(charged)
+                - purchase.computeRefundMicros(releasedAtS);
+    }
+
+    /**
+     * Returns {@code released} with this domain's credit for what the verified {@code replacementAttempt} has also charged, between its
+     * arrival and a later release time.
+     */
+    public static AttemptRecord addTakeoverCredit(AttemptRecord released, ByteString replacementAttempt) {
+        Attempt replacement = parseAttempt(replacementAttempt);
+        long takeoverS = replacement.getArrivalMs() / 1000;
+        if (takeoverS >= released.getReleasedAtS()) {
+            return released;
+        }
+        AttemptRecord late =
+                released.toBuilder().setLateReplacement(replacementAttempt).build();
+        Purchase purchase =
+                new Purchase(late.getHold().getOffer(), late.getHold().getAllocation());
+        long extraMicros = isDisrupted(late)
+                ? computeDisruptionCreditMicros(purchase.offer(), late, late.getReleasedAtS())
+                : getExtraCreditMicros(late, 0)
+                        + purchase.computeMissedRefundMicros(
+                                getKeptBlock(purchase, replacement), takeoverS, late.getReleasedAtS());
+        return late.toBuilder()
+                .clearExtraCreditsMicros()
+                .addExtraCreditsMicros(Math.min(extraMicros, purchase.offer().getPriceMicros()))
+                .build();
+    }
+
+    private static Block getKeptBlock(Purchase purchase, Attempt replacement) {
+        return purchase.getKeptBlock(
+                PricedParts.createBlock(replacement.getStartS(), replacement.getEndS(), replacement.getMbps()),
+                replacement.getArrivalMs() / 1000);
+    }
+
+    private static Attempt parseAttempt(ByteString attempt) {
+        return RecordCodec.parseMessage(Attempt.parser(), attempt);
     }
 
     private static boolean isDisrupted(AttemptRecord attemptRecord) {

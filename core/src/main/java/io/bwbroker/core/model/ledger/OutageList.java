@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The outages of a booked reservation with the interval {@code [startS, endS)}. */
 public record OutageList(List<Disruption> outages, long startS, long endS) {
+    /** Further elements for outages that have begun, so that planned ones never hide them. */
+    private static final int RESERVED_COUNT = 4;
+
     public boolean containsOutage(Disruption outage) {
         return findIndex(outage) >= 0;
     }
@@ -29,7 +32,9 @@ public record OutageList(List<Disruption> outages, long startS, long endS) {
                             .build());
         } else if (Disruptions.overlaps(outage, startS, endS) && !Disruptions.isInHull(outages, bounded)) {
             result.removeIf(known -> !Disruptions.overlaps(known, startS, endS));
-            if (result.size() >= Disruptions.MAX_OUTAGE_COUNT && !mergeClosestEnded(result, nowS)) {
+            if (result.size() >= Disruptions.MAX_OUTAGE_COUNT
+                    && !mergeClosestEnded(result, nowS)
+                    && (outage.getStartS() > nowS || result.size() >= Disruptions.MAX_OUTAGE_COUNT + RESERVED_COUNT)) {
                 return null;
             }
             result.add(bounded);

@@ -50,11 +50,7 @@ public record Purchase(Offer offer, Block block) {
     public long computeRefundMicros(long releasedAtS) {
         Block unused = getUnusedBlock(releasedAtS);
         if (offer.getPartsCount() > 0) {
-            return computeShareMicros(
-                    offer.getUsageMicros(),
-                    offer.getPartsList(),
-                    PricedParts.clipParts(offer.getPartsList(), unused),
-                    part -> WHOLE_SHARE - getRetainedShare(part, releasedAtS));
+            return computeRefundMicros(block, releasedAtS);
         }
         // A neighbour of format version 3 must get the same micros, so this does not round through a share.
         BigInteger hundred = BigInteger.valueOf(100);
@@ -65,6 +61,25 @@ public record Purchase(Offer offer, Block block) {
                 .multiply(BigInteger.valueOf(unused.getEndS() - unused.getStartS()))
                 .divide(BigInteger.valueOf(block.getEndS() - block.getStartS()).multiply(hundred))
                 .longValueExact();
+    }
+
+    private long computeRefundMicros(Block bounds, long releasedAtS) {
+        List<PricedPart> parts = listParts();
+        return computeShareMicros(
+                offer.getUsageMicros(),
+                parts,
+                PricedParts.clipParts(parts, PricedParts.intersectBlocks(bounds, getUnusedBlock(releasedAtS))),
+                part -> WHOLE_SHARE - getRetainedShare(part, releasedAtS));
+    }
+
+    /** Returns the bandwidth and time that {@code replacement} keeps from {@code takeoverS} on. It can be empty. */
+    public Block getKeptBlock(Block replacement, long takeoverS) {
+        return PricedParts.intersectBlocks(getUnusedBlock(takeoverS), replacement);
+    }
+
+    /** Returns how much more the tiers would have refunded of {@code kept} at {@code takeoverS} than at {@code releasedAtS}. */
+    public long computeMissedRefundMicros(Block kept, long takeoverS, long releasedAtS) {
+        return Math.max(0, computeRefundMicros(kept, takeoverS) - computeRefundMicros(kept, releasedAtS));
     }
 
     /** Returns what the domain credits beyond its tiers when {@code replacement} takes over: the setup fee, and what that carries. */
@@ -88,7 +103,7 @@ public record Purchase(Offer offer, Block block) {
         if (takeoverS >= block.getEndS()) {
             return replacement.offer;
         }
-        Block kept = PricedParts.intersectBlocks(getUnusedBlock(takeoverS), replacement.block);
+        Block kept = getKeptBlock(replacement.block, takeoverS);
         List<PricedPart> parts = new ArrayList<>();
         for (PricedPart part : PricedParts.clipParts(listParts(), kept)) {
             // The tiers retain nothing of a disrupted reservation.
