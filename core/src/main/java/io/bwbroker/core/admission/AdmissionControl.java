@@ -217,6 +217,9 @@ public final class AdmissionControl {
         String cause = getFreeCapacity(linkId, replaced).isLimitedByWindow(allocation)
                 ? "an outage or maintenance leaves"
                 : "committed reservations leave";
+        if (calendars.apply(linkId).isBlockedByConflict(allocation.getStartS(), allocation.getEndS())) {
+            cause = "a conflict of a recovery leaves";
+        }
         String detail = cause + " less than " + allocation.getMbps() + " Mbps on " + linkId;
         Refusal.Builder refusal = local.createRefusal(Refusal.Reason.CAPACITY, detail)
                 .setLink(linkId)

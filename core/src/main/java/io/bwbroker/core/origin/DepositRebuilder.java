@@ -63,7 +63,7 @@ public record DepositRebuilder(Coordinator coordinator) {
                         .equals(coordinator.getFeeds().findRow(stored.getCustomer(), Reservations.getFeedId(stored)))) {
             record.clearFeed();
         }
-        appendRecord(record);
+        appendRecord(new ReservationRebuilder(coordinator).addUnreportedIds(record));
     }
 
     private Reservation.@Nullable Builder findRelease(Reservation stored) {

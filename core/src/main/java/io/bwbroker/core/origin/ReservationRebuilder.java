@@ -1,5 +1,6 @@
 package io.bwbroker.core.origin;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.model.feed.Deposits;
@@ -104,6 +105,18 @@ public record ReservationRebuilder(Coordinator coordinator) {
         LogRecord.Builder record = coordinator.getFeeds().createRecord(reservation, release.getFeed());
         addDepositedLists(record.getReservationBuilder());
         record.getRelatedReservationsBuilderList().forEach(this::addDepositedLists);
+        return addUnreportedIds(record);
+    }
+
+    /** A reservation that {@code record} releases before its confirmation is repeated would lack its event {@code CONFIRMED}. */
+    LogRecord.Builder addUnreportedIds(LogRecord.Builder record) {
+        for (Reservation row :
+                Iterables.concat(record.getRelatedReservationsList(), List.of(record.getReservation()))) {
+            Reservation stored = coordinator.getLog().findReservation(Reservations.createKey(row));
+            if (Reservations.wasConfirmed(row) && (stored == null || !Reservations.wasConfirmed(stored))) {
+                record.addUnreportedRequestIds(row.getRequestId());
+            }
+        }
         return record;
     }
 

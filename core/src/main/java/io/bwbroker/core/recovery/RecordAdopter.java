@@ -1,5 +1,6 @@
 package io.bwbroker.core.recovery;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.admission.LocalAttempt;
 import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.model.calendar.LinkCalendar;
@@ -39,7 +40,8 @@ record RecordAdopter(
         Participant participant,
         ReservationRebuilder reservations,
         RecoveredReplacements replacements,
-        RecoveredGroups groups) {
+        RecoveredGroups groups,
+        DelayedEvents events) {
     /**
      * Returns whether {@code record} shows a signal that follows a durable record of this domain, which is gone. A vote
      * leaves a hold or an attempt record, the origin's {@code RELEASE} a release, and {@code RELEASED} a credit. The {@code COMMIT}
@@ -156,11 +158,42 @@ record RecordAdopter(
                 : LogRecord.newBuilder();
         participant.forgetAttempt(local);
         appendLostTermination(record);
-        log.append(logRecord.setAdoption(adoption)).markAwaited();
+        appendAdoption(record, attemptRecord, logRecord.setAdoption(adoption));
         if (local.isOrigin()) {
             reservations.beginDepositedRelease(local);
         }
         return null;
+    }
+
+    /** Orders the operators' events: a replacement is allocated, then its predecessor is freed, and then it is freed itself. */
+    private void appendAdoption(VerifiedRecord record, AttemptRecord adopted, LogRecord.Builder logRecord) {
+        ByteString replacedAttempt = record.getAttemptContext().getReplacedAttempt();
+        boolean isReplaced = record.ownRelease().getReplaced()
+                || !record.ownRelease().getReplacedBy().isEmpty();
+        boolean delaysEvent = logRecord.getAdoption().hasRelease()
+                && !adopted.getAllocationFreed()
+                && (isReplaced || !replacedAttempt.isEmpty());
+        log.appendAtomically(() -> {
+            if (delaysEvent) {
+                events.delayEvent(adopted.getHold());
+            }
+            log.append(logRecord).markAwaited();
+        });
+        events.publishEvent(replacedAttempt);
+        if (delaysEvent && !isReplaced) {
+            events.publishEvent(record.local().key());
+        }
+    }
+
+    private void freeReplacedAllocations(Hold hold) {
+        AttemptRecord old =
+                hold.hasReplacement() ? log.findAttemptRecord(hold.getContext().getReplacedAttempt()) : null;
+        log.appendAtomically(() -> {
+            if (old != null && old.hasHold() && !old.hasReleasedAtS() && !old.getAllocationFreed()) {
+                events.delayEvent(old.getHold());
+            }
+            participant.freeReplacedAllocations(hold);
+        });
     }
 
     /** The origin may not have heard of it, and would keep showing the reservation as booked. */
@@ -205,7 +238,7 @@ record RecordAdopter(
                     record);
         }
         if (!record.ownRelease().getAbandoned()) {
-            participant.freeReplacedAllocations(hold);
+            freeReplacedAllocations(hold);
         }
         adoption.setHold(hold)
                 .setCommit(CommitRecord.newBuilder()
@@ -264,6 +297,13 @@ record RecordAdopter(
                 .clearReleaseReceipts()
                 .addAllReleaseReceipts(record.releaseReceipts())
                 .build();
+        if (record.ownRelease().getClaimedDisruptionsCount() > 0) {
+            released = released.toBuilder()
+                    .clearDisruptions()
+                    .addAllDisruptions(Disruptions.merge(
+                            released.getDisruptionsList(), record.ownRelease().getClaimedDisruptionsList()))
+                    .build();
+        }
         ReleaseRecord.Builder release = ReleaseRecord.newBuilder().setAttemptRecord(released);
         if (record.isCredited()) {
             release.setCredit(Billing.createCredit(

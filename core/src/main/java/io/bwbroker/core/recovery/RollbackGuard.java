@@ -87,8 +87,14 @@ public final class RollbackGuard implements SignalFilter {
         RecoveredReplacements replacements = new RecoveredReplacements(state, log);
         ReservationRebuilder reservations = new ReservationRebuilder(coordinator);
         RecoveredGroups groups = new RecoveredGroups(log, environment, records, reservations);
-        RecordAdopter adopter =
-                new RecordAdopter(state, log, clockGuard, environment, participant, reservations, replacements, groups);
+        DelayedEvents events = new DelayedEvents(reader);
+        coordinator.addResumeListener(() -> {
+            if (state.getHeaderView().getRecoveredCount() > 0) {
+                events.publishRemainingEvents();
+            }
+        });
+        RecordAdopter adopter = new RecordAdopter(
+                state, log, clockGuard, environment, participant, reservations, replacements, groups, events);
         DepositAdopter deposits = new DepositAdopter(
                 state,
                 log,

@@ -51,6 +51,7 @@ public final class LinkTable {
         Map<String, List<MaintenanceWindow>> windowsByLinkId = Streams.concat(
                         blockedLinks.stream()
                                 .map(link -> MaintenanceWindow.newBuilder()
+                                        .setId(LinkCalendar.CONFLICT_WINDOW_ID)
                                         .setLink(link.getLink())
                                         .setStartS(link.getStartS())
                                         .setEndS(link.getEndS())

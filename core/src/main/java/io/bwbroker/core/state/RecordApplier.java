@@ -14,6 +14,7 @@ import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.BootstrapRecord;
 import io.bwbroker.proto.ConfigChangeEntry;
 import io.bwbroker.proto.DecisionRecord;
+import io.bwbroker.proto.DelayedEvent;
 import io.bwbroker.proto.Event;
 import io.bwbroker.proto.Feed;
 import io.bwbroker.proto.FeedRecord;
@@ -22,6 +23,7 @@ import io.bwbroker.proto.LogRecord;
 import io.bwbroker.proto.ReleaseRecord;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.StateHeader;
+import java.util.stream.Stream;
 
 /** The effect of each kind of log record. It is the same on the leader and on followers, and reads nothing from the store. */
 record RecordApplier(
@@ -85,6 +87,7 @@ record RecordApplier(
             case CREDIT -> applyCredit(record.getCredit(), transaction);
             case LATE_RECEIPTS -> applyLateReceipts(record.getLateReceipts(), transaction);
             case UPDATED_ATTEMPT_RECORD -> applyUpdatedAttemptRecord(record.getUpdatedAttemptRecord(), transaction);
+            case DELAYED_EVENT -> applyDelayedEvent(record.getDelayedEvent(), transaction);
             case ADOPTION -> applyAdoption(record.getAdoption(), transaction);
             case RECOVERY_CHANGE, DEFERRED_RECORD, EPOCHS, NEIGHBOUR_POSITION, VERIFIED_TERM, SEQ_FLOOR_MS -> {}
             case VERIFIED_TIME_S -> header.setVerifiedTimeS(record.getVerifiedTimeS());
@@ -113,6 +116,17 @@ record RecordApplier(
                         Table.TERMINATION.createKey(record.getTermination().getReservationIdBytes()),
                         record.getTermination());
             case DEPOSIT_CHUNK, DEPOSITED_ROW, RELATIONS_INDEXED, IMPAIRMENT, CONFIRMATION, RECORD_NOT_SET -> {}
+        }
+        if (record.getUnreportedRequestIdsCount() > 0) {
+            Stream.concat(record.getRelatedReservationsList().stream(), Stream.of(record.getReservation()))
+                    .filter(row -> record.getUnreportedRequestIdsList().contains(row.getRequestId()))
+                    .forEach(row -> events.addReservationEvent(
+                            row.toBuilder()
+                                    .setPhase(Reservation.Phase.CONFIRMED)
+                                    .build(),
+                            false,
+                            header,
+                            transaction));
         }
         if (record.getConfirmation()) {
             record.getRelatedReservationsList().stream()
@@ -239,9 +253,25 @@ record RecordApplier(
     private void freeAllocation(Hold hold, Transaction transaction) {
         loads.changeAllocation(hold.getAllocation(), Transition.RELEASE, transaction);
 
-        events.addFreedEvent(hold.getAllocation(), header, transaction);
+        if (header.getDelayedHoldSeq() == hold.getDecision().getSeq()) {
+            header.clearDelayedHoldSeq();
+        } else {
+            events.addFreedEvent(hold.getAllocation(), header, transaction);
+        }
         transaction.addLedgerChange(new LedgerChange.Freed(
                 hold.getDecision().getSeq(), hold.getAllocation().getEndS()));
+    }
+
+    private void applyDelayedEvent(DelayedEvent event, Transaction transaction) {
+        ByteString key = Table.DELAYED_EVENT.createKey(event.getAttempt());
+        // The leader sees a put at once, and a delete only when it is durable.
+        transaction.put(key, event);
+        if (event.getPublished()) {
+            transaction.delete(key);
+            events.addFreedEvent(event.getAllocation(), header, transaction);
+        } else {
+            header.setDelayedHoldSeq(event.getHoldSeq());
+        }
     }
 
     private void applyLateReceipts(AttemptRecord attemptRecord, Transaction transaction) {

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The capacity and the load of one link. */
 public final class LinkCalendar {
+    /** The ID of the window in which a recovery blocks the link. No operator's ID has a slash. */
+    public static final String CONFLICT_WINDOW_ID = "/conflict";
+
     private final Calendar committed = new Calendar();
     private final Calendar total = new Calendar();
     private long capacityMbps;
@@ -49,6 +52,13 @@ public final class LinkCalendar {
     /** Returns whether an outage or a maintenance window in the interval lowers the capacity from {@code mbps} or more to less. */
     public boolean isReducedBelow(long startS, long endS, long mbps) {
         return mbps <= capacityMbps && getRemainingMbps(new Calendar(), startS, endS) < mbps;
+    }
+
+    public boolean isBlockedByConflict(long startS, long endS) {
+        return maintenanceWindows.stream()
+                .anyMatch(window -> window.getId().equals(CONFLICT_WINDOW_ID)
+                        && window.getStartS() < endS
+                        && startS < window.getEndS());
     }
 
     /** Returns the least capacity that committed reservations and holds leave in the interval. */

@@ -92,6 +92,8 @@ public final class StoreKeys {
         DEPOSITED_ROW('Q'),
         /** {@code DepositChunk} by neighbour and ID, and each neighbour's last one. This domain's own have the empty neighbour. */
         DEPOSIT_CHUNK('R'),
+        /** {@code DelayedEvent} by attempt, until it is published. */
+        DELAYED_EVENT('U'),
         /** {@code DeferredRecord} by its key. */
         DEFERRED_RECORD('X'),
         /** One {@code Epochs}. */
