@@ -78,10 +78,7 @@ final class Node {
                 EventLoops.create(eventLoop, new NodeSettings(properties).readBoolean("ioThreads", hasOwnCores));
         NodeIdentity identity = NodeIdentity.load(config);
         directory = ReplicaDirectory.open(
-                config.dataDir(),
-                Path.of(config.pidFile() + ".seal"),
-                config.members().size(),
-                this::executeOnStateThread);
+                config.dataDir(), config.resolveProgressFile(), config.members().size(), this::executeOnStateThread);
         ReplicaStorage storage = directory.getStorage();
         peers = new PeerNetwork(config, identity, loops, worker);
         peers.setFatalErrorHandler(fatalErrorHandler);

@@ -82,7 +82,11 @@ final class BackupCommand implements Callable<Integer> {
 
     private void exportDataDirectory(Path source, OutputStream output) throws IOException {
         try {
-            OfflineBackup.writeBackup(carrier.readDomain().id(), source, output);
+            long omittedCount = OfflineBackup.writeBackup(carrier.readNodeConfigs(), source, output);
+            if (omittedCount > 0) {
+                System.out.println("Log entries omitted because they may never have been durable: " + omittedCount
+                        + ". A restored domain recovers the durable ones from its neighbours.");
+            }
         } catch (IllegalStateException | CorruptDataException failure) {
             throw new CommandException(String.valueOf(failure.getMessage()), failure);
         }

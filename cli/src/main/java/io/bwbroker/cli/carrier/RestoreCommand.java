@@ -11,6 +11,7 @@ import io.bwbroker.proto.CaCertificates;
 import io.bwbroker.proto.ConfigChange;
 import io.bwbroker.proto.DomainDescriptor;
 import io.bwbroker.proto.NodeAddress;
+import io.bwbroker.raft.replica.OfflineReplica;
 import io.bwbroker.raft.replica.ReplicaDirectory;
 import io.bwbroker.raft.storage.LogPosition;
 import java.io.IOException;
@@ -68,7 +69,7 @@ final class RestoreCommand implements Callable<Integer> {
                         + " holds state that may be newer than the backup; add --replace-data to replace it");
             }
             Instant now = Instant.now();
-            LogPosition position = computePosition(backup, now);
+            LogPosition position = computePosition(backup, nodes, now);
             for (ConfigChange change : listChanges(descriptor, nodes)) {
                 backup.changeConfig(change, now);
             }
@@ -118,9 +119,11 @@ final class RestoreCommand implements Callable<Integer> {
                                 + domain.id() + " with the nodes " + nodeIds));
     }
 
-    private static LogPosition computePosition(Backup backup, Instant now) {
+    private static LogPosition computePosition(Backup backup, List<NodeConfig> nodes, Instant now) throws IOException {
+        LogPosition highestUsed = OfflineReplica.readHighestPosition(
+                nodes.stream().map(NodeConfig::resolveProgressFile).toList());
         try {
-            return RestorePosition.computePosition(backup.getHeader(), now);
+            return RestorePosition.computePosition(backup.getHeader(), highestUsed, now);
         } catch (IllegalStateException failure) {
             throw new CommandException(String.valueOf(failure.getMessage()), failure);
         }

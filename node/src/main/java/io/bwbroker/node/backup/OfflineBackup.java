@@ -2,9 +2,11 @@ package io.bwbroker.node.backup;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.bwbroker.core.state.DomainState;
+import io.bwbroker.node.config.NodeConfig;
 import io.bwbroker.node.json.Json;
 import io.bwbroker.raft.replica.OfflineReplica;
 import io.bwbroker.raft.replica.ReplicaDirectory;
@@ -15,30 +17,34 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 
 /** Makes a backup from the data directory of one stopped node, for a domain that can no longer elect a leader. */
 public final class OfflineBackup {
     private OfflineBackup() {}
 
     /**
-     * Writes the node's store and its whole log to {@code output}. The node's state stays as it is.
+     * Writes the node's store and its committed log to {@code output}. The node's state stays as it is.
      *
+     * @param nodes all nodes of the domain
+     * @return the number of later entries, which are omitted because another leader may have decided their requests differently
      * @throws IllegalStateException if the node runs or its state is incomplete
      */
-    public static void writeBackup(String domainId, Path dataDirectory, OutputStream output) throws IOException {
+    public static long writeBackup(List<NodeConfig> nodes, Path dataDirectory, OutputStream output) throws IOException {
         Preconditions.checkState(ReplicaDirectory.hasState(dataDirectory), "data directory %s is empty", dataDirectory);
         // Opening a directory converts the formats of an earlier release, which could then no longer start on it.
         Path copy = Files.createTempDirectory("bwbroker-data-");
         try {
             ReplicaDirectory.copyState(dataDirectory, copy);
-            writeBackupOfCopy(domainId, dataDirectory, copy, output);
+            return writeBackupOfCopy(nodes, dataDirectory, copy, output);
         } finally {
             MoreFiles.deleteRecursively(copy, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private static void writeBackupOfCopy(String domainId, Path dataDirectory, Path copy, OutputStream output)
+    private static long writeBackupOfCopy(List<NodeConfig> nodes, Path dataDirectory, Path copy, OutputStream output)
             throws IOException {
+        String domainId = nodes.getFirst().domain();
         try (OfflineReplica replica = new OfflineReplica(copy);
                 ScratchStore scratch = new ScratchStore()) {
             Preconditions.checkState(
@@ -48,13 +54,21 @@ public final class OfflineBackup {
             ReplicaStore store = scratch.getStore();
             Backup.copyStore(replica.getStore(), store, replica.getStore().getAppliedPosition());
             DomainState state = new DomainState(domainId, store, _ -> {});
-            replica.replayLog(store, state::applyDurableEntry);
+            long committedOffset = replica.readCommittedOffset(Lists.transform(nodes, NodeConfig::resolveProgressFile));
+            replica.replayLog(store, committedOffset, state::applyDurableEntry);
+            // A single node commits whatever it has written. Without a neighbour, no copy of another outcome survives.
+            if (nodes.size() == 1
+                    || !state.isBootstrapped()
+                    || state.getConfig().getTopology().getNeighbours(domainId).isEmpty()) {
+                replica.replayLog(store, replica.getEndOffset(), state::applyDurableEntry);
+            }
             Preconditions.checkState(state.isBootstrapped(), "data directory %s has never been used", dataDirectory);
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 JsonGenerator json = Json.createGenerator(output);
                 new BackupWriter(snapshot, domainId, Instant.now().getEpochSecond()).writeChunk(json, () -> false);
                 json.flush();
             }
+            return replica.getEndOffset() - store.getAppliedPosition().offset();
         }
     }
 }

@@ -28,9 +28,13 @@ public final class RestorePosition {
 
     private RestorePosition() {}
 
-    /** @throws IllegalStateException if {@code now} cannot be the time of a restore of that backup */
-    public static LogPosition computePosition(BackupHeader header, Instant now) {
-        long term = Duration.between(EPOCH, now).toSeconds();
+    /**
+     * @param highestUsed the highest term and offset that the domain is known to have used, which the result exceeds whatever {@code now} is
+     * @throws IllegalStateException if {@code now} cannot be the time of a restore of that backup
+     */
+    public static LogPosition computePosition(BackupHeader header, LogPosition highestUsed, Instant now) {
+        long usedTerm = Math.max(highestUsed.term(), highestUsed.offset() / OFFSETS_PER_TERM);
+        long term = Math.max(Duration.between(EPOCH, now).toSeconds(), usedTerm + 1);
         Preconditions.checkState(
                 term > header.term() && term <= MAX_TERM && now.getEpochSecond() >= header.timeS() - MAX_CLOCK_SKEW_S,
                 "the clock shows %s, which gives no safe Raft term for a backup from %s with term=%s; correct the clock",

@@ -48,6 +48,10 @@ public record NodeConfig(
         return members.get(getLocalIndex());
     }
 
+    public Path resolveProgressFile() {
+        return Path.of(pidFile + ".seal");
+    }
+
     public String getListenHost() {
         return bindHost == null ? getLocalMember().host() : bindHost;
     }

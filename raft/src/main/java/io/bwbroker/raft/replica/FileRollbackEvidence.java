@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
@@ -136,7 +137,20 @@ final class FileRollbackEvidence implements RollbackEvidence, Closeable {
     @Override
     public @Nullable Content readContent() {
         mappedBytes.get(0, encoded.array());
-        if (encoded.clear().get() != FORMAT_VERSION || encoded.getInt(CONTENT_BYTES) != computeChecksum()) {
+        return decodeContent(encoded, checksum);
+    }
+
+    /** Returns the content of {@code progressFile} without changing it, or null if it is missing or damaged. */
+    static @Nullable Content readContent(Path progressFile) throws IOException {
+        return Files.exists(progressFile)
+                ? decodeContent(
+                        ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(progressFile), FILE_BYTES)), new CRC32C())
+                : null;
+    }
+
+    private static @Nullable Content decodeContent(ByteBuffer encoded, CRC32C checksum) {
+        if (encoded.clear().get() != FORMAT_VERSION
+                || encoded.getInt(CONTENT_BYTES) != computeChecksum(encoded, checksum)) {
             return null;
         }
         return new Content(Progress.readFrom(encoded), new LogPosition(encoded.getLong(), encoded.getInt()));
@@ -146,13 +160,15 @@ final class FileRollbackEvidence implements RollbackEvidence, Closeable {
     public void writeContent(Content content) {
         content.progress().writeTo(encoded.clear().put(FORMAT_VERSION));
         encoded.putLong(content.committed().offset()).putInt(content.committed().term());
-        mappedBytes.put(0, encoded.putInt(computeChecksum()).array()).putLong(BOOT_ID_OFFSET, bootId);
+        mappedBytes
+                .put(0, encoded.putInt(computeChecksum(encoded, checksum)).array())
+                .putLong(BOOT_ID_OFFSET, bootId);
         contentWritten = true;
     }
 
-    private int computeChecksum() {
+    private static int computeChecksum(ByteBuffer encoded, CRC32C checksum) {
         checksum.reset();
-        checksum.update(encoded.array(), 0, CONTENT_BYTES);
+        checksum.update(encoded.array(), encoded.arrayOffset(), CONTENT_BYTES);
         return (int) checksum.getValue();
     }
 

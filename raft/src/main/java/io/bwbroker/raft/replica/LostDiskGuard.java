@@ -140,6 +140,12 @@ final class LostDiskGuard {
         return guardState != null && DiskState.fromCode(guardState.get()) != DiskState.LOST;
     }
 
+    /** Returns the last position that the disk has recorded as committed. Releases before adc90eb record none. */
+    static @Nullable LogPosition readCommittedPosition(VersionedMetadata metadata) {
+        ByteBuffer storedRecords = metadata.readValue(RECORDS_NAME);
+        return storedRecords == null ? null : new LogPosition(storedRecords.getLong(), storedRecords.getInt());
+    }
+
     DiskState getState() {
         return state;
     }

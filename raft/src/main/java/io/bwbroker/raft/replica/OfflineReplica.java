@@ -5,7 +5,11 @@ import io.bwbroker.raft.storage.LogPosition;
 import io.bwbroker.raft.storage.ReplicaStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 
@@ -34,12 +38,51 @@ public final class OfflineReplica implements AutoCloseable {
                 && storeOffset <= storage.log().endOffset().offset();
     }
 
+    /** Returns the highest term and the highest log offset that the nodes' {@code progressFiles} record. */
+    public static LogPosition readHighestPosition(List<Path> progressFiles) throws IOException {
+        LogPosition highest = LogPosition.START;
+        for (RollbackEvidence.Content content : readContents(progressFiles)) {
+            highest = new LogPosition(
+                    Math.max(highest.offset(), content.progress().logOffset()),
+                    Math.max(highest.term(), (int) (content.progress().electionCounter() / 2)));
+        }
+        return highest;
+    }
+
+    public long getEndOffset() {
+        return storage.log().endOffset().offset();
+    }
+
     /**
-     * Passes every entry after the position of {@code storeCopy} to {@code entryConsumer}, which writes its effects to
-     * {@code storeCopy}. A log does not record which of its last entries were committed, so all are included, and the
-     * node's own store must not receive them.
+     * Returns the offset up to which this disk or one of {@code progressFiles} shows the log as committed, or the end of a log whose
+     * release records no commits.
      */
-    public void replayLog(ReplicaStore storeCopy, Consumer<byte[]> entryConsumer) {
+    public long readCommittedOffset(List<Path> progressFiles) throws IOException {
+        LogPosition recorded = LostDiskGuard.readCommittedPosition(metadata);
+        if (recorded == null) {
+            return getEndOffset();
+        }
+        return Stream.concat(
+                        Stream.of(recorded),
+                        readContents(progressFiles).stream().map(RollbackEvidence.Content::committed))
+                .filter(storage.log()::containsPosition)
+                .mapToLong(LogPosition::offset)
+                .reduce(getStore().getAppliedPosition().offset(), Math::max);
+    }
+
+    private static List<RollbackEvidence.Content> readContents(List<Path> progressFiles) throws IOException {
+        List<RollbackEvidence.Content> contents = new ArrayList<>();
+        for (Path progressFile : progressFiles) {
+            Optional.ofNullable(FileRollbackEvidence.readContent(progressFile)).ifPresent(contents::add);
+        }
+        return contents;
+    }
+
+    /**
+     * Passes the entries between the position of {@code storeCopy} and {@code endOffset} to {@code entryConsumer}, which writes their
+     * effects to {@code storeCopy}.
+     */
+    public void replayLog(ReplicaStore storeCopy, long endOffset, Consumer<byte[]> entryConsumer) {
         EntryApplier applier = new EntryApplier(
                 new ReplicaStorage(storage.log(), storeCopy, storage.metadata(), storage.rollbackEvidence()),
                 () -> {},
@@ -47,7 +90,7 @@ public final class OfflineReplica implements AutoCloseable {
         applier.restoreState();
         boolean hasMoreEntries = true;
         while (hasMoreEntries) {
-            hasMoreEntries = applier.applySlice(Long.MAX_VALUE);
+            hasMoreEntries = applier.applySlice(endOffset);
         }
     }
 
