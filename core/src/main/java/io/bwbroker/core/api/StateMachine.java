@@ -26,8 +26,13 @@ public interface StateMachine {
     /** Called once a record of {@code term} is durable and every earlier entry has been applied. */
     void onLeadershipGained(int term);
 
-    /** Called when this node has caught up with a running leader of {@code term}. */
+    /** Called when this node has caught up with a running leader of {@code term}, or has the vote of a current node that has. */
     default void onLeaderObserved(int term) {}
+
+    /** Returns the least term of {@link #onLeaderObserved} since the last {@link #onRollbackSuspected}, or {@code Integer.MAX_VALUE}. */
+    default int getFirstLiveTerm() {
+        return Integer.MAX_VALUE;
+    }
 
     /** Called while a majority of the disks is lost or old. The next leader may then lack entries of the leaders observed so far. */
     default void onRollbackSuspected() {}

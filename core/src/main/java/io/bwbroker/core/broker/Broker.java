@@ -158,6 +158,11 @@ public final class Broker implements StateMachine, BrokerService, NeighbourListe
     }
 
     @Override
+    public int getFirstLiveTerm() {
+        return firstLiveTerm;
+    }
+
+    @Override
     public void onRollbackSuspected() {
         firstLiveTerm = Integer.MAX_VALUE;
     }

@@ -1,6 +1,7 @@
 package io.bwbroker.raft.replica;
 
 import io.bwbroker.raft.log.DurableRaftLog;
+import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.Request;
 import io.bwbroker.raft.replica.GroupMessage.Response;
 import java.util.BitSet;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.common.message.VoteResponseData;
@@ -48,6 +50,8 @@ final class ElectionCoordinator {
     /** Whether the store is complete and the log has not diverged. */
     private final BooleanSupplier stateUsable;
 
+    private final IntSupplier firstLiveTerm;
+
     private final BitSet contactedMembers = new BitSet();
     private long contactDeadlineMs = Long.MAX_VALUE;
     private long bestLogDeadlineMs = Long.MAX_VALUE;
@@ -74,7 +78,8 @@ final class ElectionCoordinator {
             MemberLinks links,
             LostDiskGuard guard,
             LeadershipTransfer transfer,
-            BooleanSupplier stateUsable) {
+            BooleanSupplier stateUsable,
+            IntSupplier firstLiveTerm) {
         this.environment = environment;
         this.clock = clock;
         this.log = log;
@@ -84,6 +89,7 @@ final class ElectionCoordinator {
         this.guard = guard;
         this.transfer = transfer;
         this.stateUsable = stateUsable;
+        this.firstLiveTerm = firstLiveTerm;
         restartedAsLeader = quorum.isResigned();
     }
 
@@ -269,6 +275,7 @@ final class ElectionCoordinator {
         }
         if (granted) {
             links.sendCommitReport(senderIndex);
+            links.sendMessage(senderIndex, new FirstLiveTerm(firstLiveTerm.getAsInt()));
         }
         links.sendMessage(senderIndex, new Response(request.correlationId(), response));
     }

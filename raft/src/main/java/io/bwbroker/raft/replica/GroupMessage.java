@@ -21,6 +21,9 @@ sealed interface GroupMessage {
     /** The sender's estimate of each member's Unix time, or {@link Long#MIN_VALUE} where it has none. */
     record ClockReport(List<Long> timesMs) implements GroupMessage {}
 
+    /** Precedes a granted vote. {@code term} is the sender's {@code StateMachine.getFirstLiveTerm}. */
+    record FirstLiveTerm(int term) implements GroupMessage {}
+
     /** A request of the Raft library. */
     record Request(int correlationId, ApiMessage data) implements GroupMessage {}
 

@@ -6,6 +6,7 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.Heartbeat;
@@ -49,6 +50,7 @@ final class MessageCodec {
     private static final byte TRANSFER_PROGRESS_EXTENSION = 6;
     private static final byte COMMIT_REPORT_EXTENSION = 7;
     private static final byte CLOCK_REPORT_EXTENSION = 9;
+    private static final byte FIRST_LIVE_TERM_EXTENSION = 80;
     /** An upper bound of the type byte and the fixed-size fields of any message. */
     private static final int MAX_FIXED_BYTES = 40;
 
@@ -87,6 +89,11 @@ final class MessageCodec {
                         .putInt(report.position().term())
                         .putLong(report.termChecksum());
             case ClockReport report -> encodeClockReport(header, report);
+            case FirstLiveTerm live ->
+                header.encode(MAX_FIXED_BYTES)
+                        .put(HEARTBEAT)
+                        .put(FIRST_LIVE_TERM_EXTENSION)
+                        .putInt(live.term());
             case LossProbe probe ->
                 header.encode(MAX_FIXED_BYTES).put(HEARTBEAT).put(LOSS_PROBE_EXTENSION);
             case LossReport report ->
@@ -174,6 +181,7 @@ final class MessageCodec {
             case CLOCK_REPORT_EXTENSION ->
                 new ClockReport(
                         Stream.generate(input::getLong).limit(input.get()).toList());
+            case FIRST_LIVE_TERM_EXTENSION -> new FirstLiveTerm(input.getInt());
             case LOSS_PROBE_EXTENSION -> new LossProbe();
             case LOSS_REPORT_EXTENSION -> new LossReport(input.getInt());
             case TERM_ENDS_EXTENSION -> new TermEnds(input.slice());

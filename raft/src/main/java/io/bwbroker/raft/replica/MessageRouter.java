@@ -5,6 +5,7 @@ import io.bwbroker.raft.replica.GroupMessage.ChunkRequest;
 import io.bwbroker.raft.replica.GroupMessage.ChunkResponse;
 import io.bwbroker.raft.replica.GroupMessage.ClockReport;
 import io.bwbroker.raft.replica.GroupMessage.CommitReport;
+import io.bwbroker.raft.replica.GroupMessage.FirstLiveTerm;
 import io.bwbroker.raft.replica.GroupMessage.HealthReport;
 import io.bwbroker.raft.replica.GroupMessage.HealthRequest;
 import io.bwbroker.raft.replica.GroupMessage.LossProbe;
@@ -42,6 +43,7 @@ record MessageRouter(
         FetchScheduler fetches,
         ResyncBarriers barriers,
         ApplyScheduler applyScheduler,
+        EntryProposer proposer,
         StoreExporter exporter,
         StoreImporter importer,
         Maintenance maintenance)
@@ -109,6 +111,12 @@ record MessageRouter(
             majorityClock.addUnknownTimes(report.timesMs());
         } else if (message instanceof CommitReport report) {
             forks.handleReport(senderIndex, report);
+        } else if (message instanceof FirstLiveTerm live) {
+            // A voter that lacks a committed entry may also have missed later ones, which a rollback has removed.
+            if (header.records().get(senderIndex).logOffset()
+                    >= forks.createReport().position().offset()) {
+                proposer.reportLeader(live.term());
+            }
         } else if (message instanceof TransferProgress) {
             exporter.extendDeadlines(senderIndex);
             if (quorum.isLeader()

@@ -88,8 +88,16 @@ public final class RaftReplica implements Replica {
         HealthMonitor healthMonitor =
                 new HealthMonitor(environment, clock, log, quorum, links, transfer, fetches, lossCounters);
         HealthReporter healthReporter = new HealthReporter(environment, clock, log, quorum, links, lossCounters);
-        elections =
-                new ElectionCoordinator(environment, clock, log, engine, links, guard, transfer, this::isStateUsable);
+        elections = new ElectionCoordinator(
+                environment,
+                clock,
+                log,
+                engine,
+                links,
+                guard,
+                transfer,
+                this::isStateUsable,
+                stateMachine::getFirstLiveTerm);
         unanimousElection = new UnanimousElection(environment, engine, links, guard);
         ResyncBarriers barriers = new ResyncBarriers(environment.memberCount(), log, engine);
         LogCompactor compactor = new LogCompactor(environment, options, clock, storage, applier, links, termHistory);
@@ -119,6 +127,7 @@ public final class RaftReplica implements Replica {
                 fetches,
                 barriers,
                 applyScheduler,
+                proposer,
                 exporter,
                 importer,
                 maintenance));

@@ -132,6 +132,11 @@ public final class SimulatedNode implements StateMachine, BrokerEnvironment {
     }
 
     @Override
+    public int getFirstLiveTerm() {
+        return broker.getFirstLiveTerm();
+    }
+
+    @Override
     public void onRollbackSuspected() {
         broker.onRollbackSuspected();
     }
