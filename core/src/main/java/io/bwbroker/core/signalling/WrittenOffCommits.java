@@ -30,6 +30,10 @@ record WrittenOffCommits(LeaderLog log, SignalSender sender) {
         if (!attemptRecord.hasHold()) {
             if (Disruptions.isWriteOff(attemptRecord.getRefusal())) {
                 sendNotice(local, describeAbortedHold(local));
+            } else if (!attemptRecord.getRefusal().getDomain().equals(local.getDomain())) {
+                sendNotice(
+                        local,
+                        createWriteOff(local, local.getDownstreamDomain(), "a downstream domain has changed its vote"));
             }
             return true;
         }
@@ -61,15 +65,22 @@ record WrittenOffCommits(LeaderLog log, SignalSender sender) {
 
     private Disruption describeAbortedHold(LocalAttempt local) {
         Termination termination = log.findTermination(local.getReservationId());
-        Disruption writeOff = termination != null && Disruptions.isWriteOff(termination.getDisruption())
-                ? termination.getDisruption()
-                : Disruption.newBuilder()
-                        .setWrittenOffDomain(local.getUpstreamDomain())
-                        .setReason("a write-off has aborted the hold")
-                        .setStartS(local.attempt().getStartS())
+        return termination != null && Disruptions.isWriteOff(termination.getDisruption())
+                ? Disruptions.markUnconfirmed(
+                        termination.getDisruption(), local.attempt().getStartS())
+                : createWriteOff(local, local.getUpstreamDomain(), "a write-off has aborted the hold");
+    }
+
+    private static Disruption createWriteOff(LocalAttempt local, String neighbourId, String reason) {
+        long startS = local.attempt().getStartS();
+        return Disruptions.markUnconfirmed(
+                Disruption.newBuilder()
+                        .setWrittenOffDomain(neighbourId)
+                        .setReason(reason)
+                        .setStartS(startS)
                         .setEndS(Limits.MAX_TIME_S)
-                        .build();
-        return Disruptions.markUnconfirmed(writeOff, local.attempt().getStartS());
+                        .build(),
+                startS);
     }
 
     /** A domain accepts a notice only in the name of one further downstream. */

@@ -219,7 +219,8 @@ public final class DomainModel {
                 id,
                 previous,
                 attemptRecord);
-        if (attemptRecord.hasRefusal()) {
+        // A relayed refusal is checked in the domain that has made it.
+        if (attemptRecord.getRefusal().getDomain().equals(id)) {
             Refusal refusal = attemptRecord.getRefusal();
             refusals.add(List.of(Envelope.getReservationId(attempt), refusal));
             verify(
