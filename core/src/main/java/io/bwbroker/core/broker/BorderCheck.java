@@ -1,5 +1,6 @@
 package io.bwbroker.core.broker;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,6 +10,7 @@ import io.bwbroker.core.api.BrokerEnvironment;
 import io.bwbroker.core.api.InvalidInputException;
 import io.bwbroker.core.api.Reply;
 import io.bwbroker.core.model.ledger.Borders;
+import io.bwbroker.core.model.ledger.Disruptions;
 import io.bwbroker.core.model.store.StoreKeys.Table;
 import io.bwbroker.core.origin.PendingCalls.PendingCall;
 import io.bwbroker.core.state.DomainState;
@@ -16,6 +18,7 @@ import io.bwbroker.core.state.StoreReader;
 import io.bwbroker.core.state.Sweep;
 import io.bwbroker.proto.AttemptRecord;
 import io.bwbroker.proto.Hold;
+import io.bwbroker.proto.Outage;
 import io.bwbroker.proto.Termination;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +82,10 @@ final class BorderCheck {
             }
         });
         // A write-off has given up everything but the capacity, and leaves a termination for each reservation.
-        countAllocations(isWrittenOff() ? finish : () -> countPendingCredits(() -> countTerminations(finish)));
+        countAllocations(
+                isWrittenOff()
+                        ? finish
+                        : () -> countUncreditedOutages(() -> countPendingCredits(() -> countTerminations(finish))));
     }
 
     private void countAllocations(Runnable next) {
@@ -90,6 +96,28 @@ final class BorderCheck {
                 (history, cursor) -> history.listLiveHolds(
                         cursor, nowS, hold -> Borders.crossesBorder(hold, borderId), Sweep.PAGE_SIZE),
                 (Hold hold) -> losesLink(hold.getAttempt()),
+                next);
+    }
+
+    /** An origin that has the notice of an outage releases the reservation at its end, for the credit. */
+    private void countUncreditedOutages(Runnable next) {
+        ImmutableList<Outage> outages =
+                ImmutableList.copyOf(state.getConfig().getMessage().getOutagesList());
+        if (outages.isEmpty()) {
+            next.run();
+            return;
+        }
+        long startS = outages.stream().mapToLong(Outage::getStartS).min().orElseThrow();
+        countRows(
+                "uncredited outages",
+                (history, cursor) -> history.listLiveHolds(
+                        cursor,
+                        startS,
+                        hold -> outages.stream()
+                                .anyMatch(outage -> Disruptions.isAffected(hold.getAllocation(), outage)),
+                        Sweep.PAGE_SIZE),
+                (Hold hold) -> hold.getAllocation().getEndS() <= environment.getDomainTimeMs() / 1000
+                        && losesLink(hold.getAttempt()),
                 next);
     }
 

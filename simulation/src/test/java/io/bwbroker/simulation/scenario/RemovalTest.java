@@ -16,6 +16,7 @@ import io.bwbroker.simulation.federation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,25 @@ class RemovalTest {
 
         assertThat(changeConfig("d1", ConfigChange.newBuilder().setRemoveDescriptor("d2")))
                 .isInstanceOf(Reply.Success.class);
+    }
+
+    @Test
+    void endedReservationBlocksRemovalUntilItsOutageIsCredited() {
+        WriteOffScenario chain = new WriteOffScenario();
+        chain.reserve("r", chain.createRequest(0).setDurationS(10));
+        chain.base.dropSignals("d1", "d0", Signal.Type.DISRUPTED);
+        chain.declareOutage("d1", "cut", "l0", chain.getNowS(), chain.getNowS() + 3_600);
+        chain.base.runForMs(20_000);
+        Supplier<Reply<DomainConfig>> removeLink = () -> chain.<DomainConfig>startCall(
+                        "d1", (broker, callback) -> broker.changeConfig("operator", LINK_REMOVAL.build(), callback))
+                .getReply();
+
+        expectConflict(removeLink.get(), "1 uncredited outages");
+
+        chain.base.deliverAllSignals();
+        chain.base.runForMs(20_000);
+        assertThat(chain.listCredits("d0", "r")).hasSize(1);
+        assertThat(removeLink.get()).isInstanceOf(Reply.Success.class);
     }
 
     @ParameterizedTest
