@@ -43,7 +43,7 @@ final class Network {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns whether the route's links lead from its source to its destination through exactly its domains. If {@code past}, its links and sites may have been removed. */
+    /** Returns whether the route's links lead from its source to its destination through exactly its domains. If {@code past}, its links and sites may have been removed, and their IDs used again. */
     boolean isValidRoute(Route route, boolean past) {
 
         List<String> domains = route.domains();
@@ -52,7 +52,7 @@ final class Network {
                 && hasSite(domains.getLast(), route.destination(), past)
                 && IntStream.range(0, route.links().size()).allMatch(index -> {
                     Directory.Link link = links.get(route.links().get(index));
-                    return link == null ? past : carriesTraffic(link, domains.get(index), domains.get(index + 1));
+                    return past || (link != null && carriesTraffic(link, domains.get(index), domains.get(index + 1)));
                 });
     }
 

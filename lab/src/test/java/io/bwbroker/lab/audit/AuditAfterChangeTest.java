@@ -26,6 +26,17 @@ class AuditAfterChangeTest {
     }
 
     @Test
+    void pastReservationMayUseALinkIdThatNowJoinsOtherDomains() throws InterruptedException {
+        federation.confirmReservation("r", START);
+        federation.releaseReservation("r");
+        ObjectNode document = FakeFederation.createReleasedDocument("r");
+        document.putArray("path").add("ab").add("ab");
+        federation.putDocument(document);
+
+        assertThat(federation.runAudit().violations()).isEmpty();
+    }
+
+    @Test
     void writtenOffRequestNeedsFullCreditsAndNoAllocation() throws InterruptedException {
         federation.confirmReservation("r", START);
         federation.putDocument(
