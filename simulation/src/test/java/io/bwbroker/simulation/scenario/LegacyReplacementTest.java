@@ -2,17 +2,59 @@ package io.bwbroker.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.bwbroker.core.model.feed.Reservations;
+import io.bwbroker.proto.Path;
 import io.bwbroker.proto.Reservation;
 import io.bwbroker.proto.Signal;
 import io.bwbroker.simulation.federation.Envelope;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last domain acts as one on afa51d9: it ignores {@code SUPERSEDE}, and may have freed the old reservation with the commit of the new one. */
 class LegacyReplacementTest {
     private final WriteOffScenario scenario = new WriteOffScenario();
     private final RollbackScenario base = scenario.base;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldReservationEndsIfADomainBeforeTheDeadOneSealsUnversionedReceipts(boolean isUnversioned) {
+        WriteOffScenario forked = new WriteOffScenario(
+                WriteOffScenario.createSpec().addLink("fork", "d1", "t", RollbackScenario.CAPACITY_MBPS));
+        forked.reserve("old", forked.createRequest(600));
+        forked.base.dropSignals("t", "d1", Signal.Type.COMMITTED);
+        forked.startRequest(
+                "new",
+                WriteOffScenario.createReplacement("old")
+                        .setPath(Path.newBuilder().addAllLinks(List.of("l0", "fork", "out"))));
+        forked.base.stop("t");
+        List<Envelope> answers = new ArrayList<>();
+        forked.base
+                .federation
+                .getNetwork()
+                .setInterceptor(
+                        envelope -> envelope.matches("d1", "d0", Signal.Type.RELEASED) && answers.add(envelope));
+        forked.startWriteOff("d1", "t");
+        forked.base.runForMs(10_000);
+
+        Signal.Builder answer = answers.getLast().signal().toBuilder();
+        if (isUnversioned) {
+            answer.addReceipts(ByteString.copyFromUtf8("a receipt without a version"));
+        }
+        forked.base
+                .federation
+                .getNetwork()
+                .deliver(
+                        new Envelope("d1", "d0", answer.build()),
+                        forked.base.federation.getDomain("d0").getLeader());
+        forked.base.runForMs(5_000);
+
+        assertThat(forked.getReservation("new").getPhase()).isEqualTo(Reservation.Phase.RELEASED);
+        assertThat(Reservations.isTerminated(forked.getReservation("old"))).isEqualTo(isUnversioned);
+    }
 
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
