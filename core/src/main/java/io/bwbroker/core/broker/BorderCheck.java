@@ -102,7 +102,7 @@ final class BorderCheck {
     /** An origin that has the notice of an outage releases the reservation at its end, for the credit. */
     private void countUncreditedOutages(Runnable next) {
         ImmutableList<Outage> outages =
-                ImmutableList.copyOf(state.getConfig().getMessage().getOutagesList());
+                state.getConfig().getMessage().getOutagesList().stream().collect(ImmutableList.toImmutableList());
         if (outages.isEmpty()) {
             next.run();
             return;
