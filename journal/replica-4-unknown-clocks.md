@@ -8,6 +8,8 @@
 
 **Fix.** `MajorityClock` considers each clock that could be right if only a minority is wrong, and takes the earliest that is not behind the verified time. Taking the nearest one let a clock win that was 70 s slow.
 
-**Cost.** None. After a failover the verified time lags by up to `horizonIntervalMs`, so between two clocks it can prefer one that is slow by less than that.
+After a failover the verified time lags by up to a minute, so a clock that was 30 s slow still won on a restarted node. A node now sends its estimates of all clocks on each new connection, and the receiver takes those that it lacks.
 
-**Test.** `FailoverTest.majorityTimeIgnoresOneWrongClockWhileAMemberIsDown` of the simulation.
+**Cost.** One message for each connection, which earlier releases ignore. If every machine has booted since the third clock was last heard, nothing can tell a clock that is slow by less than the downtime from a fast one.
+
+**Test.** `FailoverTest.majorityTimeIgnoresOneWrongClockWhileAMemberIsDown` and `restartedMemberLearnsTheClockOfOneThatIsDown` of the simulation.

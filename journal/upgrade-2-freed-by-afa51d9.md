@@ -9,8 +9,10 @@
 **Options.** No signal asks afa51d9 whether it has an allocation. Its receipts have no version byte, which identifies it.
 
 **Fix.** If the release of a written-off replacement returns such a receipt, and the paths share a carrier before the dead one, the origin terminates the old
-reservation. A carrier beyond the dead one returns no receipt, and is not detected.
+reservation. A carrier beyond the dead one returns no receipt, so `AllocationCheck` asks the old path. One without afa51d9 answers a `SUPERSEDE` of the old
+reservation. Otherwise the quote of an equal replacement shows who lacks the allocation, because that domain offers no credit.
 
-**Cost and limits.** A receipt names no domain, so the termination can be needless.
+**Cost and limits.** A receipt names no domain, and a carrier without a setup fee may offer no credit either way, so beside afa51d9 the termination can be needless.
+The written-off replacement stays `RELEASING` until the old path has answered. Until the write-off, afa51d9 may sell the old capacity, which no upgraded domain can prevent.
 
-**Test.** None in the project, because it needs a build of afa51d9.
+**Test.** `LegacyReplacementTest`, in which a domain acts as afa51d9 does.

@@ -1,0 +1,13 @@
+# guard-11: a connection outlived its token
+
+**Found by** a model's reading of the docs. Its calls got 401, but it stayed on the threads of authenticated callers.
+
+**Cause.** A connection was checked only before it left the edge loop.
+
+**Options.** Closing at the first 401 would fail the calls of other tokens on it, such as those that a follower forwards.
+
+**Fix.** The timeout check closes a connection that has carried no valid token for three quarters of the request timeout.
+
+**Cost and limits.** One token lookup for each connection every 2.5 s. The other two parts of guard-11 are open.
+
+**Test.** `TokenValidityTest.connectionClosesOnceItCarriesNoValidToken`.

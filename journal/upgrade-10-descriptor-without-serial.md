@@ -1,0 +1,13 @@
+# upgrade-10: an upgraded carrier and one on 92ab653 rejected each other's descriptors
+
+**Found by** a model tester of upgrades. The old carrier could not rotate its CA, and the upgraded one could publish nothing.
+
+**Cause.** Two descriptors without a serial had no order, so neither could add a CA. The parser of 92ab653 rejects the field `serial`.
+
+**Options.** An export has no recipient, and without `serial` an old file could bring back a retired CA at every upgraded carrier.
+
+**Fix.** `LegacyDescriptors` accepts a CA that was issued after all the trusted ones. For the other direction, the changelog has a step that removes the field.
+
+**Cost and limits.** That step is manual.
+
+**Test.** `DescriptorWithoutSerialTest`.
