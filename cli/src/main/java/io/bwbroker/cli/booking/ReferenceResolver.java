@@ -102,6 +102,9 @@ record ReferenceResolver(FederationClient federation, String customer) {
         }
         List<Optional<String>> schedules = origins.stream()
                 .map(federation::getClient)
+                .filter(origin -> RowFeeds.fetchFeeds(origin, id).reversed().stream()
+                        .limit(1)
+                        .noneMatch(RowFeeds::isAdoptedAndReleased))
                 .map(origin -> RowFeeds.fetchFeeds(origin, id).reversed().stream()
                         .findFirst()
                         .map(Feed::labels)
@@ -119,8 +122,11 @@ record ReferenceResolver(FederationClient federation, String customer) {
         // A backup that a sync has added again has a generated ID.
         Stream<Reservation> backups = Lookups.listBookedParts(feed, true).stream()
                 .filter(part -> suffix.equals(RowFeeds.BACKUP_SUFFIX)
-                        && (part.start().equals(feed.start()) || "active".equals(part.state()))
-                        && Lookups.streamPredecessors(origin, part).anyMatch(RowFeeds::isSyncRequest));
+                        && (part.start().equals(feed.start()) || "active".equals(part.state())))
+                // As for a backup that has the ID itself, a repeated replacement must name the same reservation.
+                .flatMap(part -> Lookups.streamPredecessors(origin, part)
+                        .filter(RowFeeds::isSyncRequest)
+                        .limit(1));
         return backups.findFirst()
                 .or(() -> Lookups.findReservation(origin, id)
                         .filter(part -> part.feedId().equals(feed.feedId())))

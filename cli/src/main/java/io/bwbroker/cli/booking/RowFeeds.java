@@ -63,10 +63,18 @@ public final class RowFeeds {
                 .flatMap(List::stream)
                 .filter(earlier -> generations.contains(
                                 RowLabel.getLineage(earlier.labels()).generation())
-                        && Objects.equals(
-                                earlier.labels().get(Labels.SCHEDULE),
-                                feed.labels().get(Labels.SCHEDULE)))
+                        && (isAdoptedAndReleased(earlier)
+                                || Objects.equals(
+                                        earlier.labels().get(Labels.SCHEDULE),
+                                        feed.labels().get(Labels.SCHEDULE))))
                 .toList();
+    }
+
+    /** Returns whether a sync has released {@code feed} before it had the label of its schedule, which a release cannot add. */
+    static boolean isAdoptedAndReleased(Feed feed) {
+        return feed.isReleased()
+                && feed.changedBy().startsWith(GROUP_ID_PREFIX)
+                && !feed.labels().containsKey(Labels.SCHEDULE);
     }
 
     /** Returns whether the request {@code id}, whatever its outcome, was sent to book the row {@code rowId} again. */

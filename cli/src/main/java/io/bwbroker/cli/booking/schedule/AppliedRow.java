@@ -109,7 +109,7 @@ record AppliedRow(RowLabel label) {
         Duration ifMoved = Duration.between(movedEnd, feed.end());
         if (feed.start().isBefore(label.start())) {
             return ifMoved.isPositive()
-                    ? Comparators.max(ifResized, Comparators.min(ifMoved, history.computeMaxExtraTime(feed)))
+                    ? Comparators.max(ifResized, Comparators.min(ifMoved, history.computeBoughtExtraTime(feed)))
                     : ifMoved;
         }
         List<Reservation> parts = Lookups.listBookedParts(feed, false);
@@ -120,7 +120,9 @@ record AppliedRow(RowLabel label) {
         // A feed that a sync has booked again while on air also starts after its row.
         boolean resized = !feed.start().isAfter(feed.createdAt())
                 || (Lists.transform(parts, Reservation::end).contains(label.end())
-                        && (ifMoved.isNegative() || onlyExtended));
+                        && (ifMoved.isNegative()
+                                || onlyExtended
+                                || ifResized.equals(history.computeBoughtExtraTime(feed))));
         return resized ? ifResized : ifMoved;
     }
 

@@ -2,6 +2,7 @@ package io.bwbroker.cli.booking.schedule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.bwbroker.cli.support.CommandException;
 import java.io.IOException;
@@ -55,7 +56,9 @@ final class CsvFile {
 
     /** Throws if two stray quotation marks, such as ditto marks, have joined the line of a feed to {@code record}, which was read from {@code source}. */
     private static void checkQuotedLines(Path file, CSVRecord record, String source, char delimiter, Header header) {
-        if (source.lines().limit(2).count() < 2) {
+        // The lines of two feeds have twice the delimiters of one.
+        if (source.lines().limit(2).count() < 2
+                || CharMatcher.is(delimiter).countIn(source) < 2 * (header.getColumnCount() - 1)) {
             return;
         }
         int idIndex = header.getIndex(Column.REQUEST_ID);

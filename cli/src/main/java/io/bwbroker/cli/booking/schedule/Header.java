@@ -28,6 +28,7 @@ final class Header {
     private static final Pattern QUALIFIER = Pattern.compile("[(\\[]([^()\\[\\]]*)[)\\]][ *?:]*$");
 
     private static final Pattern TIME_OF_DAY = Pattern.compile("\\d[:.hT]\\d\\d");
+    private static final Pattern NUMBER_WITH_UNIT = Pattern.compile("\\d+(?:[.,]\\d+)?\\D*");
 
     private final Row row;
     private final Map<Column, String> headingsByColumn;
@@ -110,7 +111,9 @@ final class Header {
         return Identifiers.isValidRequestId(getCell.apply(Column.REQUEST_ID))
                 && Stream.of(Column.SOURCE, Column.DESTINATION).map(getCell).noneMatch(String::isEmpty)
                 && (TIME_OF_DAY.matcher(getCell.apply(Column.START)).find()
-                        || (getCell.apply(Column.BANDWIDTH).matches("\\d.*")
+                        || (NUMBER_WITH_UNIT
+                                        .matcher(getCell.apply(Column.BANDWIDTH))
+                                        .matches()
                                 && !getCell.apply(Column.SOURCE).matches("\\d+")));
     }
 

@@ -1,6 +1,7 @@
 package io.bwbroker.cli.booking.schedule;
 
 import com.google.common.base.Suppliers;
+import io.bwbroker.cli.booking.Lookups;
 import io.bwbroker.cli.booking.RowFeeds;
 import io.bwbroker.cli.booking.RowLabel;
 import io.bwbroker.client.BrokerClient;
@@ -78,16 +79,35 @@ final class ReleaseHistory {
                                         .getOrDefault(part.requestId(), hasTermination(part) ? 0 : Long.MAX_VALUE)))));
     }
 
-    /** Returns an upper bound of the extra time of {@code feed}: all that was ever added to its primary. */
-    Duration computeMaxExtraTime(Feed feed) {
-        RowLabel.Lineage lineage = RowLabel.getLineage(feed.labels());
-        boolean inherited = lineage.firstGeneration() < lineage.generation();
-        return streamParts(feed)
-                .filter(part -> "primary".equals(part.role())
-                        && part.replaces() == null
-                        && (inherited || !part.requestId().equals(feed.feedId())))
-                .map(part -> Duration.between(part.start(), part.end()))
+    /** Returns the extra time that {@code feed} has taken over or was given by extensions, without what its customer has cancelled. */
+    Duration computeBoughtExtraTime(Feed feed) {
+        List<Reservation> parts =
+                streamParts(feed).filter(part -> "primary".equals(part.role())).toList();
+        return parts.stream()
+                .filter(part -> part.replaces() == null)
+                .map(part -> part.requestId().equals(feed.feedId())
+                        ? Duration.between(
+                                RowLabel.parseLabel(part.labels())
+                                        .map(RowLabel::end)
+                                        .orElse(part.end()),
+                                part.end())
+                        : isCancelled(part, parts) ? Duration.ZERO : Duration.between(part.start(), part.end()))
+                .filter(Duration::isPositive)
                 .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** A move also releases an extension, but at that time it replaces one of {@code parts} with an earlier or later one. */
+    private boolean isCancelled(Reservation extension, List<Reservation> parts) {
+        Reservation last = Lookups.fetchSuccessor(origin, extension.requestId());
+        Instant releasedAt = last.releasedAt();
+        return releasedAt != null
+                && !hasTermination(last)
+                && parts.stream()
+                        .filter(part -> !part.createdAt().isBefore(last.createdAt())
+                                && !part.createdAt().isAfter(releasedAt))
+                        .noneMatch(part -> parts.stream()
+                                .anyMatch(old -> old.requestId().equals(part.replaces())
+                                        && !old.start().equals(part.start())));
     }
 
     private Stream<Reservation> streamParts(Feed feed) {

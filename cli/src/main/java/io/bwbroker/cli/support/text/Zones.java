@@ -37,7 +37,7 @@ public final class Zones {
     private static final List<String> SHARED_ABBREVIATIONS = List.of("CST", "CDT", "PST");
 
     private static final Pattern HEADING_ZONE = Pattern.compile(
-            "(?i:(?:UTC|GMT)(?: *[+-] *\\d[\\d:]*)?)(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
+            "(?:(?<![A-Za-z])(?i:UTC|GMT)|(?<=[a-z])(?:UTC|Utc|GMT|Gmt))(?: *[+-] *\\d[\\d:]*)?(?![A-Za-z])|(?:Africa|America|Asia|Australia|Europe|Pacific)/[\\w/]+");
     private static final Pattern HEADING_ABBREVIATION =
             Pattern.compile("(?<![A-Za-z])(?:[ECMP][SD]?T|[WCE]ES?T|[BIJK]ST|A[ECW][SD]T|MES?Z|MSK)(?![A-Za-z.])");
 
@@ -46,7 +46,10 @@ public final class Zones {
     /** Returns the zone that a column's heading such as "Start UTC*" or "KO GMT - 5" certainly names, or null. */
     public static @Nullable String findZoneInHeading(String heading) {
         Matcher zone = HEADING_ZONE.matcher(heading.replace(".", "").replaceAll("[\u2212\u2013]", "-"));
-        return zone.find() ? zone.group().replace(" ", "") : null;
+        // "GMT/BST" names civil time, whose offset depends on the date.
+        return zone.find() && findAbbreviationInHeading(heading) == null
+                ? zone.group().replace(" ", "")
+                : null;
     }
 
     /** Returns a word of {@code heading} that can be a zone or something else, as ET is also extra time, or null. */

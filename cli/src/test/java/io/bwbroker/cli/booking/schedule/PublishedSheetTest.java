@@ -176,6 +176,28 @@ class PublishedSheetTest {
                 .startsWith("row 2: it has only 6 of the header's 7 cells");
     }
 
+    @ParameterizedTest
+    @CsvSource({"KO GMT/BST, 14", "Sgmt start, 14", "kickOffUtc, 15", "KO GMT, 15"})
+    void readsASummerTimeUnderAHeadingWithGmt(String heading, String expectedHour) throws IOException {
+        headingsByColumn = Map.of(Column.START, heading);
+
+        assertThat(parseText(FEED_HEADER + heading + ",duration\nm1,a,b,6,2028-07-19 15:00,2h"))
+                .extracting(row -> row.start().toString())
+                .containsExactly("2028-07-19T" + expectedHour + ":00:00Z");
+    }
+
+    @Test
+    void readsATitleWithADateAndACellWhoseSecondLineHasAComma() throws IOException {
+        String header = FEED_HEADER + "start,end\n";
+
+        assertThat(parseText("Client:,Jelvane,Issued:,09/01/2027,,\n" + header + "m1,a,b,6," + TIMES))
+                .hasSize(1);
+        assertThat(parseText(
+                        header.replaceFirst(",", ",match,") + "m2,\"Leeds v York\nSaturday, late\",a,b,6," + TIMES))
+                .hasSize(1);
+        assertThat(errors.listMessages()).isEmpty();
+    }
+
     @Test
     void rejectsAFeedAboveTheHeaderButNoTitle() throws IOException {
         parseText("Feed,Sites,,Rate,Times,\n1,2,3,4,5,6\nm1,a,b,6,%s\n%sstart,end\nm2,a,b,6,%1$s"

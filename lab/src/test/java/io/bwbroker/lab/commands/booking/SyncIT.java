@@ -584,6 +584,61 @@ class SyncIT extends SyncFixture {
         assertThat(runCommand(0, "statement --group-by match")).doesNotContain("removed-match");
     }
 
+    @ParameterizedTest
+    @CsvSource({"relocated, 18:30, 22:00", "cancelled, 18:30, 22:00", "resized, 19:30, 22:30"})
+    void countsOnlyBoughtExtraTimeAfterAChangeOfTheStart(String history, String start, String expectedEnd)
+            throws Exception {
+        String id = "start-" + history;
+        if (history.equals("relocated")) {
+            runSync(0, "", createRow(id).replace("west-1,studio", "east-1,gallery"));
+        }
+        runSync(0, "", createRow(id));
+        if (history.equals("cancelled")) {
+            runCommand(0, "extend extra " + id + " --duration 30m");
+            runCommand(0, "release " + id + ":extra");
+            // The origin's times have whole seconds.
+            Thread.sleep(1_100);
+        }
+        getWest()
+                .reviseFeed(
+                        id,
+                        "start",
+                        FeedRevision.EMPTY.withStart(getTime(start)).withEnd(getTime("21:00")));
+        if (history.equals("resized")) {
+            runCommand(0, "extend extra " + id + " --duration 30m");
+            getWest().reviseFeed(id, "bandwidth", FeedRevision.EMPTY.withMbps(8000));
+        }
+
+        runSync(0, "", createRow(id, "19:00", "22:00"));
+
+        assertThat(getFeed(id)).returns(getTime(start), Feed::start).returns(getTime(expectedEnd), Feed::end);
+    }
+
+    @Test
+    void extendsNoAdoptedFeedTwiceAfterAMoveToAnotherOrigin() throws Exception {
+        getWest().reserve("adopted", createRequest(Map.of("match", "m1")).build());
+        runCommand(0, "book " + writeFile("season", createRow("adopted")));
+        runCommand(0, "extend extra adopted --duration 30m");
+        runSync(0, "", createRow("adopted").replace("west-1,studio", "east-1,gallery"));
+
+        runCommand(0, "extend extra adopted --duration 30m");
+
+        assertThat(getFeed("adopted").end()).isEqualTo(getTime("21:30"));
+    }
+
+    @Test
+    void repeatsTheReplacementOfABackupThatASyncHasAddedAgain() throws Exception {
+        String row = createRow("readded");
+        for (String version : List.of(addBackup(row), row, addBackup(row))) {
+            runSync(0, "", version);
+        }
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(runCommand(0, "reserve readded-small --replaces readded:backup --gbps 4"))
+                    .contains("confirmed");
+        }
+    }
+
     private void assertLegs(String id, String start, String end, String... roles) {
         assertThat(describeLegs(getFeed(id)))
                 .isEqualTo(List.of(roles).stream()
