@@ -275,7 +275,9 @@ final class ElectionCoordinator {
         }
         if (granted) {
             links.sendCommitReport(senderIndex);
-            links.sendMessage(senderIndex, new FirstLiveTerm(firstLiveTerm.getAsInt()));
+            if (firstLiveTerm.getAsInt() != Integer.MAX_VALUE) {
+                links.sendMessage(senderIndex, new FirstLiveTerm(firstLiveTerm.getAsInt()));
+            }
         }
         links.sendMessage(senderIndex, new Response(request.correlationId(), response));
     }
